@@ -75,6 +75,7 @@ wrong answers don't suffer from that. Latencies do.
 - [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [restored-tables](restored-tables.md): request IDs that travel with their items, and one rule for a table that lacks some (K19, D280, H87, H184)
+- [backup-writers](backup-writers.md): who may write and delete in a store that a copy of the cluster shares (K12, D341)
 - [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions
 - [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete
 - [deletion-protection](deletion-protection.md): one check at control, and the ways in which the setting could be lost

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
@@ -54,8 +55,8 @@ func TestARestoreOutlivesOldCatalogs(t *testing.T) {
 	sameItems(t, s.scan("restored"), want)
 }
 
-// K6.
-func TestABackupThatIsBeingWrittenOutlivesTheCatalog(t *testing.T) {
+// K6 and K12. It outlasts a restart of control. A new catalog might be a copy's, so that only says what became of it.
+func TestABackupThatIsBeingWrittenFailsWithTheCatalog(t *testing.T) {
 	t.Parallel()
 	_, cfg := inFolder(t)
 	cfg.Controls, cfg.Flags = 1, map[cluster.Role][]string{cluster.Node: {"--backup-rate=2"}}
@@ -63,9 +64,30 @@ func TestABackupThatIsBeingWrittenOutlivesTheCatalog(t *testing.T) {
 	control := s.Members(cluster.Control)[0]
 	s.createTable("players", 2)
 	want := s.fill("players", inventories())
-	arn := s.startBackup("players")
+	failed := s.startBackup("players")
+	s.copying("exported")
 	control.Kill()
 	check(t, errors.Join(control.Wipe(), control.Start()))
+	s.await("the backup has failed", func() bool {
+		out, err := s.db.DescribeBackup(s.ctx, &dynamodb.DescribeBackupInput{BackupArn: failed})
+		return err == nil && out.BackupDescription.BackupDetails.BackupStatus == "FAILED"
+	})
+	if said := s.command("backups", "players"); !strings.Contains(said, "Make another") {
+		t.Errorf("the operator is told only:\n%s", said)
+	}
+	s.fails("ValidationException")(s.restore(failed, "restored"))
+
+	var arn *string
+	s.await("another has begun", func() bool {
+		out, err := s.db.CreateBackup(s.ctx, &dynamodb.CreateBackupInput{TableName: new("players"), BackupName: new("another")})
+		if err == nil {
+			arn = out.BackupDetails.BackupArn
+		}
+		return err == nil
+	})
+	s.copying("exported")
+	control.Kill()
+	check(t, control.Start())
 	s.await("the backup is available", func() bool { return s.available(arn) })
 	_, err := s.restore(arn, "restored")
 	check(t, err)

@@ -11,8 +11,12 @@ func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
 	replay(t, "backups/restore_to_first_name_refuses_new_writes.py")
 }
 
-func TestASetOutlastsControlsMoveToANewAddress(t *testing.T) {
+func TestASetIsStillListedAfterControlsMoveToANewAddress(t *testing.T) {
 	replay(t, "backups/moved_control_drops_a_set.py")
+}
+
+func TestACopyOfAClusterDeletesNoSetOfTheOriginals(t *testing.T) {
+	replay(t, "backups/copied_cluster_deletes_sets.py")
 }
 
 func TestASetThatIsGivenUpAfterAMoveLeavesNoBackup(t *testing.T) {

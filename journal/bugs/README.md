@@ -267,8 +267,9 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F97](f97-expiry-is-late-after-a-power-cut.md) | items expire late after every machine has rebooted | open |
 | [H112](h112-an-exact-date-is-outvoted.md) | expiry stays late though one node's machine has timed the outage | fixed |
 | [D107](d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |
-| [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
-| [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
+| [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | a limit |
+| [D341](d341-a-deposed-publisher-deletes-files.md) | a deposed control process could destroy a backup that its successor had written again | fixed |
+| [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | fixed |
 | [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
 | [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | **partly open** |
 | [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |

@@ -15,4 +15,4 @@ The same call, sent again, then got a 200 and deleted nothing. That came with th
 
 **Cost.** The keepers are written to as each job begins and ends.
 
-**Test.** `TestAnOldCatalogCarriesOnTheBackupsThatItHasMissed`.
+**Test.** `TestAnOldCatalogReportsTheBackupsThatItHasMissedAsFailed`.

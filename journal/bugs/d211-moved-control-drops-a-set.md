@@ -15,3 +15,5 @@ The only control process moves to a new address, with its folder, while an ackno
 **Cost.** The unfinished tables are copied again, and the files of their first attempt stay in the store.
 
 **Tests.** `TestASetOutlastsControlsMoveToANewAddress` plays the script. `TestASetIsFinishedAtNewAddressesAndByItsOriginalToo` has both clusters finish one set.
+
+**Since then.** [Only the founding that began a set writes under its ID](../backup-writers.md). A later one lists the set as failed, which replaced that fix and its tests.

@@ -13,3 +13,5 @@
 **What is left.** A single table's backup has no such record, so a copy that is taken during one still finishes it under the same ID. That belongs to K12.
 
 **Test.** `TestACopyOfTheNodesDoesNotTakeOverTheOriginalsJobsOnASet`.
+
+**Since then.** [Only the founding that began a set writes under its ID](../backup-writers.md). A later one lists the set as failed, which replaced that fix and its tests.

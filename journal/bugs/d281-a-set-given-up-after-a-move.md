@@ -11,3 +11,5 @@
 **Cost.** A job for each table that had no backup yet. And in a copy of a cluster that shares the original's store, deleting the set that both are making now deletes the original's backups of it, whenever it is asked. Before, it deleted those that it had come to.
 
 **Tests.** `TestASetThatIsGivenUpAfterControlHasMovedDeletesEveryMember`, and on real processes `TestASetThatIsGivenUpAfterAMoveLeavesNoBackup`.
+
+**Since then.** [Only the founding that began a set writes under its ID](../backup-writers.md). A later one lists the set as failed, which replaced that fix and its tests.

@@ -26,3 +26,10 @@ Release 0.3 documents that it does, and it is how an operator frees a full store
 That a deleted table's backups expire is what `--backup-keep` asks for, and stays.
 
 **Tests.** `internal/control/backups/twins_test.go`, whose last test shows the first case that is left.
+
+## How it ended
+
+The attempt above stands, with its price: a set records its `--backup-keep`, and no schedule deletes it sooner. A copy also finishes no backup that the original had begun. [Backup writers](../backup-writers.md) has both.
+Checksums that a schedule doesn't read give no wrong answer, since a restore checks them.
+
+**Tests.** `TestNoScheduleDeletesASetSoonerThanItWasToBeKept` replaces the marked test. See also `TestACopyFinishesNothingThatTheOriginalHadBegun`.

@@ -20,4 +20,6 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cost.** `CreateAccessKey` and `drain` get a 500 if control reaches too few keepers.
 
-**Tests.** `TestAnOldCatalogGetsBackKeysDrainsAndLostNodes`, `TestAnOldCatalogCarriesOnTheBackupsThatItHasMissed`, `TestANodeCanNeitherReadNorForgeTheEscrow`, and on real processes `TestAnOldCatalogLosesNoAccessKey`.
+**Tests.** `TestAnOldCatalogGetsBackKeysDrainsAndLostNodes`, `TestAnOldCatalogReportsTheBackupsThatItHasMissedAsFailed`, `TestANodeCanNeitherReadNorForgeTheEscrow`, and on real processes `TestAnOldCatalogLosesNoAccessKey`.
+
+**Since then.** [Only the founding that began a set writes under its ID](../backup-writers.md), or a backup. An old catalog still learns of those that it has missed, but reports them as failed.

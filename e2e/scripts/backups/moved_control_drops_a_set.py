@@ -1,4 +1,5 @@
-"""The only control process moves to a new address, with its folder, during a backup set. --control: it keeps its address."""
+"""The only control process moves to a new address, with its folder, during a backup set. It can't tell that from a copy, so the set must be listed as failed.
+--control: it keeps its address, and must finish the set."""
 from rig.catalogs import *
 def go():
     c = Cluster(nodes=3, routers=1, controls=1, cflags=["--backup-every", "24h"], nflags=["--backup-rate", "1"]); c.create("game", budget=100000)
@@ -10,5 +11,5 @@ def go():
     if not CONTROL: c.controls = [Proc(c, was.name, "control", was.flags)]
     start(c.controls + c.nodes + c.routers); assert ready(c.routers)
     until(lambda: sets().get("mine") != "CREATING", 60); time.sleep(5); log(sets(), c.sure(".DescribeBackupSet", id)); sh(f"du -s {c.dir}/backups")
-    return "mine" not in sets()
+    return sets().get("mine") != ("AVAILABLE" if CONTROL else "FAILED")
 main(go)

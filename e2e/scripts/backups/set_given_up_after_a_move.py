@@ -1,4 +1,4 @@
-"""Control moves to another machine during a set, and the store isn't mounted there yet. The operator deletes the set, and the store is then mounted.
+"""Control moves to another machine during a set, and the store isn't mounted there yet. The operator deletes the set, and again if that was refused, once the store is mounted.
 None of the set's backups may be left. --control keeps the address."""
 from rig.estate import *
 def run():
@@ -7,6 +7,7 @@ def run():
     os.rename(store := c.dir + "/backups", store + ".away"); os.mkdir(store); old = c.addr["c0"]
     if not CONTROL: c.addr["c0"] = f"127.0.0.1:{c.base + 8}"
     for n in c.argv: c.argv[n] = [c.addr["c0"] if a == old else a for a in c.argv[n]]; c.start(n)
-    c.ready(); time.sleep(2); log(outcome(c, "Heatsink.DeleteBackupSet", SetId=id)[:200]); shutil.rmtree(store); os.rename(store + ".away", store)
+    c.ready(); time.sleep(2); log(answer := outcome(c, "Heatsink.DeleteBackupSet", SetId=id)[:200]); shutil.rmtree(store); os.rename(store + ".away", store)
+    if not answer.startswith("200"): c.call("Heatsink.DeleteBackupSet", SetId=id)
     until(lambda: not c.sets()); time.sleep(3); log("sets:", c.sets(), "backups:", listed()); return listed()
 main(run)

@@ -41,3 +41,20 @@ func TestADeposedPublisherBringsNoDeletedBackupBack(t *testing.T) {
 		t.Errorf("the archive lists %v, %v", names, err)
 	}
 }
+
+// D341. Both publish the one attempt that was sealed, so they agree on the summary and on which files to keep.
+func TestADeposedPublisherHarmsNothingThatItsSuccessorHasPublished(t *testing.T) {
+	ctx := t.Context()
+	successor, _, backup := begun(t)
+	writeSegment(t, successor, 0, math.MaxUint64) // an attempt that came to nothing
+	sealed, err := successor.Seal(ctx, backup, []*wire.BackupSegment{writeSegment(t, successor, 0, math.MaxUint64)})
+	check(t, err)
+	deposed := &Archive{pausingBucket{successor.bucket, func() { check(t, successor.Publish(ctx, sealed)) }}}
+	check(t, deposed.Publish(ctx, sealed))
+
+	published, err := successor.Summary(ctx, testName)
+	if check(t, err); !published.EqualVT(sealed) {
+		t.Errorf("the backup is %v", published)
+	}
+	check(t, successor.Verify(ctx, published))
+}

@@ -24,11 +24,27 @@ type backupSet struct {
 	ID                   string `json:"SetId"`
 	BackupName, Status   string
 	CreationDateTime     float64
+	KeepSeconds          float64 // zero if no schedule deletes it
 	Tables, Done, Missed int
 	Problem              string `json:",omitempty"`
 }
 
 func (s backupSet) restorable() bool { return s.Status == "AVAILABLE" || s.Status == "INCOMPLETE" }
+
+func (s backupSet) kept() string {
+	if s.KeepSeconds == 0 {
+		return "until deleted"
+	}
+	return time.Duration(s.KeepSeconds * float64(time.Second)).String()
+}
+
+// whyUnusable is for a set that isn't restorable.
+func (s backupSet) whyUnusable() string {
+	if s.Status == "FAILED" {
+		return fmt.Sprintf("backup set %s has failed: %s", s.ID, harmless(s.Problem))
+	}
+	return fmt.Sprintf("backup set %s is %s", s.ID, s.Status)
+}
 
 type setMember struct{ TableName, BackupArn, Outcome string }
 
@@ -119,7 +135,7 @@ func (c *BackupAll) Run(ctx context.Context) error {
 	case err != nil:
 		return c.advise(err)
 	case !set.restorable():
-		return fmt.Errorf("backup set %s is %s", id, set.Status)
+		return errors.New(set.whyUnusable())
 	case len(set.missed) > 0:
 		return fmt.Errorf("backup set %s holds %d tables, but these could not be backed up: %s", id, len(set.saved), someOf(set.missed))
 	default:
@@ -159,9 +175,9 @@ func (c *listBackupSets) Run(ctx context.Context) error {
 		return err
 	}
 	return c.show(object{"Sets": sets}, func(p *page) {
-		p.line("SET\tNAME\tSTATUS\tCREATED\tTABLES\tDONE\tPROBLEM")
+		p.line("SET\tNAME\tSTATUS\tCREATED\tKEPT\tTABLES\tDONE\tPROBLEM")
 		for _, s := range sets {
-			p.row(s.ID, s.BackupName, s.Status, atSeconds(s.CreationDateTime).UTC(), s.Tables, s.Done, s.Problem)
+			p.row(s.ID, s.BackupName, s.Status, atSeconds(s.CreationDateTime).UTC(), s.kept(), s.Tables, s.Done, s.Problem)
 		}
 	})
 }

@@ -49,7 +49,7 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 		return c.advise(err)
 	}
 	if !set.restorable() {
-		return fmt.Errorf("backup set %s is %s, so it can't be restored", set.ID, set.Status)
+		return fmt.Errorf("it can't be restored, since %s", set.whyUnusable())
 	}
 	tally := &restoreTally{all: len(set.saved), progress: rate.Sometimes{Interval: progressEvery}}
 	for _, table := range set.missed {
@@ -113,7 +113,7 @@ func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *resto
 			return err
 		case restore.Problem == "":
 			wellAt = time.Now()
-		case time.Since(wellAt) > restorePatience:
+		case restore.Problem == wire.BackupWasDeleted || time.Since(wellAt) > restorePatience:
 			return errors.New(restore.Problem)
 		case time.Since(wellAt) < progressEvery: // every restore waits a moment for its partitions
 			restore.Problem = ""

@@ -98,14 +98,19 @@ func deleted(name *wire.BackupName) *wire.Backup {
 // unsettled returns, by backup, the jobs that overrule what the archive says of it.
 // They must be read before the archive is, since a job ends only after it has changed that.
 func (m *Manager) unsettled(ctx context.Context) (map[string]*wire.BackupJob, error) {
-	jobs, err := m.jobs(ctx)
 	byBackup := map[string]*wire.BackupJob{}
-	for _, job := range jobs {
-		if job.Stage != wire.BackupJob_RESTORING {
-			byBackup[job.Backup.Id] = job
+	return byBackup, m.decide(ctx, func(c *controller.Controller, now time.Duration) error {
+		for _, job := range c.Backups.Jobs() {
+			if job.Failed() {
+				job = job.CloneVT()
+				job.Backup.Status = c.Backups.FailedStatus(now)
+			}
+			if job.Stage != wire.BackupJob_RESTORING {
+				byBackup[job.Backup.Id] = job
+			}
 		}
-	}
-	return byBackup, err
+		return nil
+	})
 }
 
 // find returns a backup, given the job that is under way on it, if any.
@@ -121,6 +126,8 @@ func (m *Manager) find(ctx context.Context, name *wire.BackupName, job *wire.Bac
 		return backup, storeFailure(err)
 	case job.Stage == wire.BackupJob_DELETING || job.Backup.Table.Name != name.Table: // the caller's rights are to that table
 		return nil, errNotFound
+	case job.Failed():
+		return m.findFailed(ctx, job)
 	}
 	backup := job.Backup.CloneVT()
 	backup.Status, backup.Problem = wire.Backup_CREATING, m.Problem(job.Id)
@@ -128,6 +135,15 @@ func (m *Manager) find(ctx context.Context, name *wire.BackupName, job *wire.Bac
 		return nil, errNotFound
 	}
 	return backup, nil
+}
+
+// findFailed lets the store have the last word, since the founding that began the backup may have finished it, here or in another cluster.
+func (m *Manager) findFailed(ctx context.Context, job *wire.BackupJob) (*wire.Backup, error) {
+	backup, err := m.find(ctx, job.Backup.FullName(), nil)
+	if err == errNotFound && !m.hasTombstone(ctx, job.Backup.Id) {
+		return job.Backup.CloneVT(), nil
+	}
+	return backup, err
 }
 
 // hasTombstone finds out a job that an old catalog has brought back, before its own work does. It reports false if the
@@ -288,6 +304,8 @@ func (m *Manager) restorable(ctx context.Context, request *wire.RestoreRequest) 
 		return nil, err
 	case backup.Status == wire.Backup_CREATING:
 		return nil, status.Error(codes.FailedPrecondition, "the backup is still being made")
+	case backup.Status == wire.Backup_FAILED:
+		return nil, status.Error(codes.InvalidArgument, "the backup has failed: "+backup.Problem)
 	case backup.Status == wire.Backup_DAMAGED:
 		return nil, status.Error(codes.InvalidArgument, backup.Problem)
 	}

@@ -3,6 +3,7 @@ package backups
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -106,27 +107,41 @@ func TestASetLeavesOutATableThatHasLostItsCut(t *testing.T) {
 	})
 }
 
-func TestAMemberThatLosesAFileOnceSealedIsCopiedAgainAtItsSetsCut(t *testing.T) {
-	withSets(t, Schedule{}, func(c *setCluster) {
-		agent := new(cutAgent)
-		c.agents = agent
-		c.elect(func(s *Sets) {
-			c.create(s)
-			time.Sleep(5 * time.Second)
-			c.look(s, func(s *controller.Controller, _ time.Duration) {
-				job := s.Backups.Jobs()[0]
-				sealed := job.Backup.CloneVT()
-				sealed.Format, sealed.Manifest = 2, &wire.BackupFile{Name: "lost"}
-				s.Backups.Seal(job.Id, sealed)
+// D341. A deposed control process may still be publishing the sealed attempt. Were there a second, it would replace that one's summary, and delete its files.
+func TestABackupThatLosesAFileOnceSealedIsNotWrittenAgain(t *testing.T) {
+	for _, inSet := range []bool{false, true} {
+		withSets(t, Schedule{}, func(c *setCluster) {
+			agent := new(cutAgent)
+			c.agents = agent
+			var name *wire.BackupName
+			c.elect(func(s *Sets) {
+				if inSet {
+					c.create(s)
+				} else {
+					c.backUp(s)
+				}
+				time.Sleep(5*time.Second + time.Second/2)
+				c.look(s, func(s *controller.Controller, _ time.Duration) {
+					job := s.Backups.Jobs()[0]
+					sealed := job.Backup.CloneVT()
+					sealed.Format, sealed.Manifest, name = 2, &wire.BackupFile{Name: "lost"}, sealed.FullName()
+					s.Backups.Seal(job.Id, sealed)
+				})
 			})
-		})
-		c.elect(func(s *Sets) {
-			time.Sleep(2 * segmentsInTable * time.Second)
-			if set := c.after(s, 0)[0]; set.Status != wire.BackupSet_AVAILABLE || len(agent.calls()) != 1 {
-				c.Errorf("the set is %v, and the calls at each cut are %v", set, agent.calls())
+			before := agent.calls()
+			c.elect(func(s *Sets) {
+				time.Sleep(2 * segmentsInTable * time.Second)
+				sets := c.after(s, 0)
+				backup, err := s.m.Describe(c.Context(), name)
+				if inSet && sets[0].Status != wire.BackupSet_INCOMPLETE || !inSet && (backup.GetStatus() != wire.Backup_FAILED || !strings.Contains(backup.Problem, "lost is missing")) {
+					c.Errorf("the sets are %v, and the backup is %v: %v", sets, backup, err)
+				}
+			})
+			if c.wantBackups(0); !slices.Equal(agent.calls(), before) {
+				c.Errorf("the calls at each cut were %v, and are %v", before, agent.calls())
 			}
 		})
-	})
+	}
 }
 
 func TestASetPairsNoOldItemsWithANewTimeToLive(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -26,6 +25,9 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 	if m.store == nil {
 		return errors.New(noStore)
 	}
+	if job.Failed() {
+		return m.awaitDeletion(ctx, job)
+	}
 	began := time.Now()
 	commit := func(b *controller.Backups) { b.Finish(job) }
 	switch job.Stage {
@@ -41,7 +43,7 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 			b.Finish(job)
 		}
 		if errors.Is(err, archive.ErrDamaged) {
-			return m.unseal(ctx, job, err)
+			return m.giveUpSealed(ctx, job, err)
 		}
 	case wire.BackupJob_DELETING:
 		if err = m.checkMounted(ctx); err == nil {
@@ -49,6 +51,9 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 		}
 	case wire.BackupJob_RESTORING:
 		err = m.announcing(ctx, job, func() error { return m.restore(ctx, job) })
+		if err == errBackupDeleted {
+			err = m.awaitTablesDeletion(ctx, job)
+		}
 	}
 	if err != nil {
 		return err
@@ -84,28 +89,42 @@ func (m *Manager) publish(ctx context.Context, job *wire.BackupJob) error {
 	return m.store.MarkUsed(ctx)
 }
 
-// unseal has a backup that has lost a file since it was sealed written again, unless it was published before that.
-// If that happens again, more copying would only fill the store: a set goes on without it, and any other says what is wrong.
-func (m *Manager) unseal(ctx context.Context, job *wire.BackupJob, reason error) error {
+// giveUpSealed is for a backup that has lost a file since it was sealed. It is not written again: a deposed control process
+// may still be publishing the first attempt, and would put its summary over the second's, and delete that one's files.
+func (m *Manager) giveUpSealed(ctx context.Context, job *wire.BackupJob, reason error) error {
 	done, err := m.published(ctx, job)
 	if err != nil {
 		return err
 	}
-	_, before := m.unsealed.LoadOrStore(job.Id, nil)
 	return m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 		switch {
 		case done:
 			c.Backups.Finish(job)
-		case !before:
-			slog.Warn("a sealed backup has lost a file, and is written again", "backup", job.Backup.Id, "table", job.Backup.Table.Name, "err", reason)
-			c.BackupCuts.Rewrite(job)
 		case slices.ContainsFunc(c.BackupSets.Jobs(), func(member *wire.BackupJob) bool { return member.Id == job.Id }):
+			slog.Warn("a backup has lost a file, and its set goes on without it", "backup", job.Backup.Id, "table", job.Backup.Table.Name, "err", reason)
 			return c.Backups.Delete(job.Id, job.By, job.Backup)
 		default:
-			return reason
+			c.Backups.Fail(job, reason.Error())
 		}
 		return nil
 	})
+}
+
+// awaitDeletion is all the work on a backup that has failed. Its job ends sooner if the store has the backup after all, or its tombstone.
+func (m *Manager) awaitDeletion(ctx context.Context, job *wire.BackupJob) error {
+	switch done, err := m.published(ctx, job); {
+	case err != nil:
+		return err
+	case done:
+		return m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+			c.Backups.Finish(job)
+			return nil
+		})
+	}
+	m.note(job, nil)
+	slog.Warn("a backup has failed", "backup", job.Backup.Id, "table", job.Backup.Table.Name, "why", job.Backup.Problem)
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 // write returns nil if the backup has been published already.
@@ -148,42 +167,6 @@ func (m *Manager) write(ctx context.Context, job *wire.BackupJob) (*wire.Backup,
 		return nil, m.startOver(ctx, job, err)
 	}
 	return sealed, err
-}
-
-func (m *Manager) restore(ctx context.Context, job *wire.BackupJob) error {
-	err := m.load(ctx, job)
-	if err != nil {
-		if _, gone := m.leaders(ctx, job, job.Id); status.Code(gone) == codes.NotFound {
-			return nil // deleting the table is how a restore is given up. Or it had ended, and an old catalog didn't know
-		}
-	}
-	return err
-}
-
-func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
-	manifest, err := m.store.Manifest(ctx, job.Backup)
-	if err != nil {
-		return err
-	}
-	parts, err := m.cover(ctx, job, job.Id, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
-		whole := manifest.Segments[sort.Search(len(manifest.Segments), func(i int) bool { return manifest.Segments[i].Last >= hashes.First })]
-		part := &wire.BackupSegment{First: hashes.First, Last: min(hashes.Last, whole.Last), Files: whole.Files, RecordFiles: whole.RecordFiles}
-		part.Dedup = whole.Dedup
-		if job.ForgottenUuidMs > whole.Dedup.GetForgottenUuidMs() {
-			part.Dedup = cmp.Or(whole.Dedup.CloneVT(), new(wire.Dedup))
-			part.Dedup.ForgottenUuidMs = job.ForgottenUuidMs
-		}
-		result, err := agent.Load(ctx, &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id, Segment: part})
-		return &wire.BackupSegment{First: part.First, Last: part.Last, Items: result.GetItems()}, err
-	})
-	var loaded int64
-	for _, part := range parts {
-		loaded += part.Items
-	}
-	if want := job.Backup.Table.Items; err == nil && loaded != want {
-		return m.startOver(ctx, job, fmt.Errorf("%d items were loaded, and the backup has %d", loaded, want))
-	}
-	return err
 }
 
 // startOver is for a job that has been through every hash, and whose result is wrong. It returns the reason.

@@ -82,14 +82,30 @@ func (c *cluster) origin() *wire.Origin {
 	return &wire.Origin{Id: fmt.Append(nil, c.calls), Call: c.calls}
 }
 
-// term elects a manager, which knows only what was committed, and deposes it when f returns.
-func (c *cluster) term(f func(*Manager)) {
+func (c *cluster) open(founding uint64) *controller.Controller {
 	s, err := controller.Open(controller.Config{
-		Policy:   controller.Policy{Ceiling: 500, SplitBytes: 1 << 30, Grace: time.Hour},
-		Level:    level.NewGate(c.level),
+		Policy: controller.Policy{Ceiling: 500, SplitBytes: 1 << 30, Grace: time.Hour}, Level: level.NewGate(c.level), Founding: founding,
 		FirstKey: new(wire.AccessKey), Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}, maps.Clone(c.catalog))
 	c.check(err)
+	return s
+}
+
+// refound does to the catalog's backups what a founding does. These nodes answer no inquiries, so the rest counts as caught up.
+func (c *cluster) refound() {
+	for key, value := range c.open(1).Flush(0).Records {
+		if !strings.HasPrefix(key, "backup") {
+			continue
+		}
+		if c.catalog[key] = value; value == nil {
+			delete(c.catalog, key)
+		}
+	}
+}
+
+// term elects a manager, which knows only what was committed, and deposes it when f returns.
+func (c *cluster) term(f func(*Manager)) {
+	s := c.open(0)
 	ctx, depose := context.WithCancel(c.Context())
 	var mu sync.Mutex
 	m := NewManager(c.store, func(_ context.Context, f func(*controller.Controller, time.Duration) error) error {

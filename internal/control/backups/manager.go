@@ -4,6 +4,7 @@
 //
 // The catalog holds a job's progress too. After an election the new manager copies again only the segments that
 // were in hand, which is safe because files never change and loading an item twice is loading it once.
+// After a founding of the catalog, only restores and deletions go on (controller/backup_failures.go).
 package backups
 
 import (
@@ -23,7 +24,7 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-// The pauses after a failure. No job gives up: it says what is wrong, until that is mended or the job is deleted.
+// The pauses after a failure. A job that may yet succeed never gives up: it says what is wrong, until that is mended or the job is deleted.
 const firstPause, longestPause = 250 * time.Millisecond, 10 * time.Second
 
 // A Store is where backups go.
@@ -51,8 +52,6 @@ type Manager struct {
 	dial   func(address string) (wire.BackupAgentClient, error)
 	wake   chan struct{} // the jobs may have changed
 	ended  chan struct{} // a job has left room for another
-
-	unsealed sync.Map // the IDs of the jobs that have lost a file once sealed
 
 	mu      sync.Mutex
 	running map[uint64]*run // by job

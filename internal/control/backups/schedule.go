@@ -31,7 +31,7 @@ const (
 // because only the operator knows what the store may hold; turn it on wherever --backups is set. See journal/backup-sets.md.
 type Schedule struct {
 	Every time.Duration `placeholder:"DURATION" help:"Back up all tables this often, such as 24h (default: never)."`
-	Keep  time.Duration `placeholder:"DURATION" help:"Delete those backups once they are this old, and later ones have taken their place (default: keep them)."`
+	Keep  time.Duration `placeholder:"DURATION" help:"Delete those backups once they are this old, and later ones have taken their place. Lowering it shortens only the life of later ones (default: keep them)."`
 }
 
 // Check finds what is wrong with the flags, given --backups.
@@ -55,9 +55,9 @@ func (s Schedule) Overdue(state *wire.BackupSchedule, dateMs int64) bool {
 // apart has no sign, or a date that a fast clock recorded would stop the schedule until the true one had caught up.
 func apart(aMs, bMs int64) time.Duration { return time.UnixMilli(aMs).Sub(time.UnixMilli(bMs)).Abs() }
 
-// ownSets returns those that the schedule made, in the order that it did.
+// ownSets returns those that the schedule made, in the order that it did. One that has failed here may be another cluster's to finish.
 func ownSets(all []*wire.BackupSet, schedule uint64) []*wire.BackupSet {
-	own := slices.DeleteFunc(slices.Clone(all), func(set *wire.BackupSet) bool { return set.Schedule != schedule })
+	own := slices.DeleteFunc(slices.Clone(all), func(set *wire.BackupSet) bool { return set.Schedule != schedule || set.Status == wire.BackupSet_FAILED })
 	slices.SortStableFunc(own, func(a, b *wire.BackupSet) int { return cmp.Compare(a.Number, b.Number) })
 	return own
 }
@@ -67,7 +67,7 @@ func ownSets(all []*wire.BackupSet, schedule uint64) []*wire.BackupSet {
 func (s Schedule) expired(own []*wire.BackupSet, dateMs int64) (expired []*wire.BackupSet, newest *wire.BackupSet) {
 	var covered time.Duration
 	for _, set := range slices.Backward(own) {
-		if s.Keep > 0 && covered >= s.Keep && dateMs-set.CreatedMs >= s.Keep.Milliseconds() {
+		if s.Keep > 0 && covered >= s.Keep && s.hasOutlived(set, newest, dateMs) {
 			expired = append(expired, set)
 		} else if set.Status == wire.BackupSet_AVAILABLE {
 			covered, newest = covered+s.Every, cmp.Or(newest, set)
@@ -75,6 +75,13 @@ func (s Schedule) expired(own []*wire.BackupSet, dateMs int64) (expired []*wire.
 	}
 	slices.Reverse(expired)
 	return expired, newest
+}
+
+// hasOutlived holds a set for the longer of --backup-keep and the time that it records, by the date and by the count of sets since.
+// Nothing tells an operator who has lowered the flag from a copy of the cluster with flags of its own, which must not delete the original's sets.
+func (s Schedule) hasOutlived(set, newest *wire.BackupSet, dateMs int64) bool {
+	keepMs := max(s.Keep.Milliseconds(), set.KeepMs)
+	return set.KeepMs > 0 && dateMs-set.CreatedMs >= keepMs && int64(newest.Number-set.Number)*s.Every.Milliseconds() >= keepMs
 }
 
 // A scheduler decides which set is to be made or deleted next. One goroutine uses it.
@@ -135,20 +142,19 @@ func (s *scheduler) step(ctx context.Context) error {
 		}
 		return nil
 	}
-	set := &wire.BackupSet{Id: archive.NewID(date, rand.Uint64()), Name: scheduledName, CreatedMs: date, Schedule: state.Id}
+	set := &wire.BackupSet{Id: archive.NewID(date, rand.Uint64()), Name: scheduledName, CreatedMs: date, Schedule: state.Id, KeepMs: s.Keep.Milliseconds()}
 	if len(own) > 0 { // the store knows, where an old copy of the catalog wouldn't
 		set.Number = own[len(own)-1].Number + 1
 	}
 	s.reviewed, s.reviewAt, s.known[set.Id] = false, time.Time{}, true
-	return s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
-		c.BackupSets.BeginScheduled(set)
+	return s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error {
+		c.BackupSets.BeginScheduled(now, set)
 		return nil
 	})
 }
 
 // checkHome must come before any work on a set.
 func (s *scheduler) checkHome(c *controller.Controller) {
-	c.BackupSets.NoteControls(s.controls)
 	if c.BackupSets.MoveSchedule(s.controls) {
 		s.disown(c, "every control process has a new address")
 	}

@@ -79,7 +79,35 @@ func (s *Sets) find(ctx context.Context, id string) (*wire.BackupSet, error) {
 	if set, err := s.inProgress(ctx); err != nil || set != nil && set.Id == id {
 		return set, err
 	}
-	return s.stored(ctx, id)
+	set, err := s.stored(ctx, id)
+	if err != errNoSet {
+		return set, err
+	}
+	failed, err := s.failed(ctx, func(other string) bool { return other == id })
+	if len(failed) == 0 {
+		return nil, cmp.Or(err, errNoSet)
+	}
+	return failed[0], err
+}
+
+// failed returns those of the wanted sets that have failed here, and that no cluster has deleted since.
+func (s *Sets) failed(ctx context.Context, wanted func(id string) bool) (sets []*wire.BackupSet, _ error) {
+	var all []*wire.BackupSet
+	err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		all = c.BackupSets.Failed()
+		return nil
+	})
+	for _, set := range all {
+		if !wanted(set.Id) {
+			continue
+		}
+		if deleted, err := s.m.store.Deleted(ctx, set.Id); err != nil {
+			return nil, storeFailure(err)
+		} else if !deleted {
+			sets = append(sets, set)
+		}
+	}
+	return sets, err
 }
 
 func (s *Sets) stored(ctx context.Context, id string) (*wire.BackupSet, error) {
@@ -134,7 +162,11 @@ func (s *Sets) List(ctx context.Context) ([]*wire.BackupSet, error) {
 		}
 		return err
 	})
-	sets = slices.DeleteFunc(sets, func(set *wire.BackupSet) bool { return set == nil || set.Id == current.GetId() })
+	if err != nil {
+		return nil, err
+	}
+	failed, err := s.failed(ctx, func(id string) bool { return !slices.Contains(ids, id) })
+	sets = slices.DeleteFunc(append(sets, failed...), func(set *wire.BackupSet) bool { return set == nil || set.Id == current.GetId() })
 	if current != nil {
 		sets = append(sets, current)
 	}

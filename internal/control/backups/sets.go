@@ -43,7 +43,6 @@ type setInHand struct {
 	id      string
 	status  wire.BackupSet_Status
 	list    *wire.BackupFile
-	started uint32 // if the catalog has fewer, the set has started over
 	members []*wire.BackupSetMember
 
 	refusedSince *time.Duration           // when a member was first refused its job. All share one wait, so that many can't add up
@@ -95,7 +94,7 @@ func (s *Sets) step(ctx context.Context) error {
 		s.inHand = nil
 		return s.scheduler.step(ctx)
 	}
-	if h := s.inHand; h == nil || h.id != set.Id || h.status != set.Status || !h.list.EqualVT(set.List) || h.started > set.Started {
+	if h := s.inHand; h == nil || h.id != set.Id || h.status != set.Status || !h.list.EqualVT(set.List) {
 		if ended, err := s.endedBefore(ctx, set); err != nil {
 			return err
 		} else if ended {
@@ -105,7 +104,7 @@ func (s *Sets) step(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s.inHand = &setInHand{id: set.Id, status: set.Status, list: set.List, started: set.Started, members: members}
+		s.inHand = &setInHand{id: set.Id, status: set.Status, list: set.List, members: members}
 	}
 	var done bool
 	err = s.m.change(ctx, func(c *controller.Controller, now time.Duration) error {
@@ -115,7 +114,6 @@ func (s *Sets) step(ctx context.Context) error {
 		s.giveUpHeldUp(c.BackupSets, now)
 		err := s.startJobs(c.BackupSets, now, set)
 		c.BackupSets.Save(set)
-		s.inHand.started = set.Started
 		done = int(set.Started) >= len(s.inHand.members) && len(c.BackupSets.Jobs()) == 0
 		return err
 	})
@@ -134,8 +132,11 @@ func (s *Sets) step(ctx context.Context) error {
 
 // current returns the set that is being worked on, if any, and how many jobs it has.
 func (s *Sets) current(ctx context.Context) (set *wire.BackupSet, jobs uint32, err error) {
-	err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+	err = s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error {
 		s.scheduler.checkHome(c)
+		if err := c.BackupSets.ShelveFailed(now); err != nil {
+			return err
+		}
 		set, jobs = c.BackupSets.Current(), uint32(len(c.BackupSets.Jobs()))
 		return nil
 	})
@@ -157,30 +158,20 @@ func (s *Sets) endedBefore(ctx context.Context, set *wire.BackupSet) (bool, erro
 	if err := s.m.checkMounted(ctx); err != nil {
 		return false, err
 	}
-	switch stored, err := s.m.store.Set(ctx, set.Id); {
-	case errors.Is(err, fs.ErrNotExist):
+	_, err := s.m.store.Set(ctx, set.Id)
+	if errors.Is(err, fs.ErrNotExist) {
 		return s.m.store.Deleted(ctx, set.Id)
-	case err != nil || set.Status != wire.BackupSet_CREATING:
-		return false, err
-	default:
-		replaces, err := s.outranks(ctx, stored)
-		return !replaces, err
 	}
+	return err == nil && set.Status == wire.BackupSet_CREATING, err
 }
 
 // takeUp returns the members that are to be worked through. A new set gets its list here.
 func (s *Sets) takeUp(ctx context.Context, set *wire.BackupSet) ([]*wire.BackupSetMember, error) {
 	switch {
+	case set.Status == wire.BackupSet_CREATING && set.List == nil:
+		return s.listTables(ctx, set)
 	case set.Status == wire.BackupSet_CREATING:
-		list := s.m.store.Members
-		if set.List == nil {
-			list = s.listTables
-		}
-		members, err := list(ctx, set)
-		if err != nil {
-			return nil, err
-		}
-		return members, s.renameIfMoved(ctx, set, members)
+		return s.m.store.Members(ctx, set)
 	case set.List == nil:
 		return nil, nil
 	}
@@ -289,7 +280,7 @@ func (s *Sets) publish(ctx context.Context, set *wire.BackupSet) (err error) {
 	if err != nil {
 		return err
 	}
-	if before, err := s.endedBefore(ctx, set); err != nil { // again, since a copy of this cluster may be making it too
+	if before, err := s.endedBefore(ctx, set); err != nil { // again, since another cluster may have deleted it meanwhile
 		return err
 	} else if before {
 		return s.save(ctx, set, nil)

@@ -257,19 +257,29 @@ func TestRetentionWaitsForARestoreAndForAWholeSuccessor(t *testing.T) {
 }
 
 func TestWhichSetsHaveExpired(t *testing.T) {
-	// A letter for each day's set: complete, incomplete, damaged, a person's or another cluster's. Capitals have expired.
+	// A letter for each day's set: complete, incomplete, damaged, a person's or another cluster's.
+	// Or it has failed, records no time to keep it, or was to be kept for longer: three days. Capitals have expired.
 	for _, c := range []struct {
 		sets  string
 		today int64
-	}{{"Cccc", 2}, {"CCcc", 3}, {"cc", 9999}, {"ciiii", 9999}, {"CIcic", 5}, {"poCcc", 9}, {"cppoo", 9}, {"cdcd", 9}, {"cccc", -9999}} {
+	}{
+		{"Cccc", 2}, {"CCcc", 3}, {"cc", 9999}, {"ciiii", 9999}, {"CIcic", 5}, {"poCcc", 9}, {"cppoo", 9}, {"cdcd", 9}, {"cccc", -9999},
+		{"fnCcc", 9}, {"lcc", 9}, {"LCcc", 3}, {"lccc", 2},
+	} {
 		var all, want []*wire.BackupSet
 		for i, letter := range c.sets {
-			set := &wire.BackupSet{Number: uint64(i), CreatedMs: int64(i) * day.Milliseconds(), Schedule: 1, Status: wire.BackupSet_AVAILABLE}
+			set := &wire.BackupSet{Number: uint64(i), CreatedMs: int64(i) * day.Milliseconds(), Schedule: 1, Status: wire.BackupSet_AVAILABLE, KeepMs: day.Milliseconds()}
 			switch letter {
 			case 'i', 'I':
 				set.Status = wire.BackupSet_INCOMPLETE
 			case 'd':
 				set.Status = wire.BackupSet_DAMAGED
+			case 'f':
+				set.Status = wire.BackupSet_FAILED
+			case 'n':
+				set.KeepMs = 0
+			case 'l', 'L':
+				set.KeepMs *= 3
 			case 'p':
 				set.Schedule = 0
 			case 'o':

@@ -45,7 +45,7 @@ func (m *Manager) announcing(ctx context.Context, job *wire.BackupJob, work func
 	err := work()
 	stop()
 	announcer.Wait()
-	if err == nil {
+	if err == nil || err == errBackupDeleted {
 		_ = briefly(ctx, m.store.Withdraw, restore) // or else it lapses
 	}
 	return err
@@ -77,7 +77,7 @@ type ownMark struct {
 func (m *Manager) markRestores(ctx context.Context) {
 	m.mu.Lock()
 	for _, r := range m.running {
-		if r.job.Stage == wire.BackupJob_RESTORING {
+		if r.job.Stage == wire.BackupJob_RESTORING && r.problem != wire.BackupWasDeleted {
 			m.wantMark(r.job.Backup)
 		}
 	}

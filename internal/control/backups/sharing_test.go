@@ -8,14 +8,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/backup/archive"
 	"heatsink/internal/backup/bucket/buckettest"
+	"heatsink/internal/control/controller"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
@@ -176,21 +179,60 @@ func TestAScheduleKeepsTheBackupsOfALostTableWhoseNameIsReused(t *testing.T) {
 	})
 }
 
-func TestNothingIsDeletedUnderARestoreThatCannotAnnounceItself(t *testing.T) {
-	if knownbug.Fails(t, "D124", "the set was deleted") {
-		return
+// A readingAgent fails, as a node does, once the backup's files are gone.
+type readingAgent struct {
+	slowAgent
+	folder string
+	calls  atomic.Int64
+}
+
+func (a *readingAgent) Load(ctx context.Context, r *wire.LoadRequest, _ ...grpc.CallOption) (*wire.LoadResult, error) {
+	a.calls.Add(1)
+	if _, err := os.Stat(a.folder); err != nil {
+		return nil, err
 	}
+	return a.slowAgent.Load(ctx, r)
+}
+
+// D124. The deleting cluster sees just what it would with no restore.
+func TestARestoreThatCannotAnnounceItselfStopsIfItsBackupIsDeleted(t *testing.T) {
 	withSets(t, Schedule{}, func(c *setCluster) {
-		c.elect(func(s *Sets) {
-			id := c.create(s)
-			backup, other := c.firstBackup(c.after(s, 0)[0]), newCluster(c.T)
-			c.check(os.WriteFile(c.inStore("restores"), nil, 0o600)) // in its folder's way
-			other.store = c.store
-			other.startRestore(backup)
-			other.term(func(*Manager) { time.Sleep(500 * time.Millisecond) })
-			c.check(os.Remove(c.inStore("restores")))
-			if _, err := s.Delete(c.Context(), c.origin(), id); err == nil {
-				t.Error("the set was deleted")
+		c.agents = &c.agent
+		backup := c.startBackup()
+		c.finishThroughElections("backup")
+		other, agent := newCluster(c.T), &readingAgent{folder: c.inStore("data/" + backup.Id)}
+		other.store, other.agents = c.store, agent
+		c.check(os.WriteFile(c.inStore("restores"), nil, 0o600)) // in its folder's way
+		other.startRestore(backup)
+		wantStopped := func(m *Manager) {
+			time.Sleep(time.Minute)
+			calls := agent.calls.Load()
+			time.Sleep(time.Hour)
+			c.check(m.decide(c.Context(), func(s *controller.Controller, _ time.Duration) error {
+				table, err := s.DescribeTable("copy")
+				if err != nil || table.Status != wire.Table_CREATING || s.Routes("copy").Table != nil || m.Problem(table.Id) != wire.BackupWasDeleted || agent.calls.Load() != calls {
+					t.Errorf("after %d more loads, the table is %v, and held up by %q: %v", agent.calls.Load()-calls, table, m.HeldUp(), err)
+				}
+				return nil
+			}))
+		}
+		other.term(func(m *Manager) {
+			time.Sleep(5 * time.Second)
+			c.term(func(m *Manager) {
+				_, err := m.Delete(c.Context(), c.origin(), &wire.BackupDeletion{Table: backup.Table, Id: backup.Id})
+				c.check(err)
+				time.Sleep(time.Second)
+			})
+			wantStopped(m)
+		})
+		other.term(func(m *Manager) {
+			wantStopped(m)
+			c.check(m.decide(c.Context(), func(s *controller.Controller, now time.Duration) error {
+				_, err := s.DeleteTable(now, other.origin().Call, "copy")
+				return err
+			}))
+			if time.Sleep(5 * time.Second); len(m.HeldUp()) > 0 || other.recordsOfJobs() > 0 {
+				t.Errorf("once the table is deleted, it is held up by %q", m.HeldUp())
 			}
 		})
 	})

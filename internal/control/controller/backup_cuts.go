@@ -56,7 +56,7 @@ type BackupCuts struct {
 // Take returns the cut of a job that is writing, which is nil until the cluster's level allows one. A table has one cut of its own
 // at a time, so the job may first have to wait for another, which is then returned. All that have waited share the next cut.
 func (b *BackupCuts) Take(now time.Duration, job *wire.BackupJob) (cut *wire.Cut, ahead *wire.BackupJob, _ error) {
-	if !b.backups.current(job) {
+	if !b.backups.current(job) || b.backups.jobs[job.Id].Failed() {
 		return nil, nil, errJobOver
 	}
 	if cut := b.backups.jobs[job.Id].Cut; cut != nil {
@@ -70,7 +70,7 @@ func (b *BackupCuts) Take(now time.Duration, job *wire.BackupJob) (cut *wire.Cut
 	var waiting []*wire.BackupJob
 	for _, other := range b.backups.jobs {
 		switch {
-		case other.Stage != wire.BackupJob_WRITING || other.Backup.Table.Id != job.Backup.Table.Id:
+		case other.Stage != wire.BackupJob_WRITING || other.Failed() || other.Backup.Table.Id != job.Backup.Table.Id:
 		case other.Cut == nil:
 			waiting = append(waiting, other)
 		case other.Cut.Scope == wire.Cut_TABLE:
@@ -91,18 +91,6 @@ func (b *BackupCuts) Lose(job *wire.BackupJob, cut *wire.Cut) {
 	} else if b.backups.current(job) {
 		b.backups.startAt(job.Id, nil)
 	}
-}
-
-// Rewrite sends a sealed backup back to the start. A set's member must still be copied at the set's cut.
-func (b *BackupCuts) Rewrite(job *wire.BackupJob) {
-	if !b.backups.current(job) {
-		return
-	}
-	again := &wire.BackupJob{Id: job.Id, Backup: job.Backup, By: job.By}
-	if cut := b.sets.record.Cut; job.By == setsKey && cut != 0 {
-		again.Cut = &wire.Cut{Scope: wire.Cut_SET, Number: cut}
-	}
-	b.backups.save(again)
 }
 
 // SetStalled names the jobs that have got nowhere for so long that their cuts are no longer worth the room that they take.

@@ -18,8 +18,7 @@ const setsKey = "backup sets"
 // BackupSets holds the backup set that is being made or deleted. There is one at a time. Its list of tables is in the
 // archive, and the catalog has only a place in that list, which moves in the same commit as starts the members' jobs.
 type BackupSets struct {
-	record   *wire.BackupSetRecord // replaced, never altered
-	controls []string              // this cluster's, once NoteControls has said
+	record *wire.BackupSetRecord // replaced, never altered
 
 	cuts    *cutNumbers
 	backups *Backups
@@ -69,9 +68,7 @@ func (b *BackupSets) Begin(now time.Duration, set *wire.BackupSet) error {
 func (b *BackupSets) begin(set *wire.BackupSet) {
 	b.update(func(r *wire.BackupSetRecord) {
 		r.Current, r.Cut, r.LastStarted = set, 0, ""
-		if r.Controls, r.Moved = nil, false; b.levels.allows(level.ScheduleHomes) {
-			r.Controls = b.controls
-		}
+		r.Failed = slices.DeleteFunc(r.Failed, func(failed *wire.BackupSet) bool { return failed.Id == set.Id }) // which is being deleted
 		if set.Status == wire.BackupSet_CREATING && b.levels.allows(level.BackupCuts) {
 			r.Cut = b.cuts.next()
 		}
@@ -109,10 +106,7 @@ func (b *BackupSets) Delete(now time.Duration, set *wire.BackupSet) error {
 		for _, job := range b.Jobs() {
 			b.GiveUp(job)
 		}
-		if !b.record.Moved { // or it has lost its place in the list, and any member may have a backup
-			current.Tables = current.Started
-		}
-		current.Status, current.Started = wire.BackupSet_DELETING, 0
+		current.Status, current.Tables, current.Started = wire.BackupSet_DELETING, current.Started, 0
 		b.Save(current)
 	}
 	return nil
@@ -187,35 +181,8 @@ func (b *BackupSets) MoveSchedule(controls []string) (elsewhere bool) {
 		return false
 	}
 	b.update(func(r *wire.BackupSetRecord) { r.Schedule.Controls = controls })
-	return allNew(before, controls)
-}
-
-func allNew(before, controls []string) bool {
 	return len(before) > 0 && !slices.ContainsFunc(controls, func(address string) bool { return slices.Contains(before, address) })
 }
-
-// NoteControls takes the control processes' addresses. If none of them has worked on the set that is being made, control has moved,
-// or this is a copy of a cluster that is still making it. Its jobs then end, with their files left alone, and it goes through its list again.
-func (b *BackupSets) NoteControls(controls []string) {
-	was := b.record
-	b.controls = controls
-	if was.Current == nil || len(controls) == 0 || slices.Equal(was.Controls, controls) || len(was.Controls) == 0 && !b.levels.allows(level.ScheduleHomes) {
-		return
-	}
-	b.update(func(r *wire.BackupSetRecord) { r.Controls = controls })
-	if was.Current.Status == wire.BackupSet_CREATING && allNew(was.Controls, controls) {
-		for _, job := range b.Jobs() {
-			if job.Stage != wire.BackupJob_DELETING {
-				b.backups.end(job)
-			}
-		}
-		b.out.jobsChanged = true
-		b.update(func(r *wire.BackupSetRecord) { r.Moved, r.Current.Started, r.LastStarted = true, 0, "" })
-	}
-}
-
-// Moved reports whether that has happened to the current set.
-func (b *BackupSets) Moved() bool { return b.record.Moved }
 
 // DisownSets gives the schedule a new ID, so that it deletes none of the sets that were made under its old one.
 func (b *BackupSets) DisownSets(id uint64) {
@@ -223,7 +190,10 @@ func (b *BackupSets) DisownSets(id uint64) {
 }
 
 // BeginScheduled starts the schedule's next set, unless another is being worked on.
-func (b *BackupSets) BeginScheduled(set *wire.BackupSet) {
+func (b *BackupSets) BeginScheduled(now time.Duration, set *wire.BackupSet) {
+	if b.levels.Require(now, level.KeptSets) != nil {
+		set.KeepMs = 0
+	}
 	if b.record.Current == nil {
 		b.begin(set)
 		b.update(func(r *wire.BackupSetRecord) { r.Schedule.BegunMs = set.CreatedMs })

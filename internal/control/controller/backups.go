@@ -123,7 +123,7 @@ func (b *Backups) isBeingRestored(backup string) bool {
 
 func (b *Backups) beingWritten(t *table) *wire.Backup {
 	for _, job := range b.jobs {
-		if job.Stage == wire.BackupJob_WRITING && job.Backup.Table.Id == t.Table.Id {
+		if job.Stage == wire.BackupJob_WRITING && !job.Failed() && job.Backup.Table.Id == t.Table.Id {
 			return job.Backup
 		}
 	}
@@ -140,7 +140,7 @@ func (b *Backups) checkRoom(by string) error {
 		}
 	}
 	if held > 0 && held >= backupPlaces-len(b.jobs) {
-		return status.Errorf(codes.ResourceExhausted, "this access key has %d backups being made, deleted or restored, which is its share"+wire.AdviceToWait+" for one of them", held)
+		return status.Errorf(codes.ResourceExhausted, "this access key has %d backups that are being made, deleted or restored, or have failed, which is its share"+wire.AdviceToWait+" for one of them, or delete one", held)
 	}
 	return nil
 }
@@ -166,8 +166,8 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	return backup, nil
 }
 
-// Seal settles which attempt at a backup is to be published. Control processes that were
-// elected one after another may each finish one, but only the present one can commit.
+// Seal settles, for good, which attempt at a backup is to be published. Control processes that were elected one after another may each
+// finish one, but only the present one can commit. So a deposed one that publishes late writes the same summary, and keeps the same files.
 func (b *Backups) Seal(id uint64, sealed *wire.Backup) {
 	if job := b.jobs[id]; job != nil && job.Stage == wire.BackupJob_WRITING {
 		b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_PUBLISHING, Backup: b.withSafeExpiry(job, sealed), By: job.By})

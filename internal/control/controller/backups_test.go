@@ -130,19 +130,3 @@ func TestASetWantsATableThatOnlyTheNodesKnowOf(t *testing.T) {
 		t.Errorf("it lists %v", members)
 	}
 }
-
-// D281.
-func TestASetThatIsGivenUpAfterControlHasMovedDeletesEveryMember(t *testing.T) {
-	for controls, want := range map[string]uint32{"same": 2, "moved": 3} {
-		w := newWorld(t, 3)
-		w.BackupSets.NoteControls([]string{"same"})
-		set := w.beginSet("set")
-		set.Tables, set.Started = 3, 2
-		w.BackupSets.Save(set)
-		w.BackupSets.NoteControls([]string{controls})
-		wantCode(t, "deleting it", w.BackupSets.Delete(w.clock, set), codes.OK)
-		if got := w.BackupSets.Current(); got.Tables != want || got.Started != 0 {
-			t.Errorf("%s: it deletes %d members, from number %d", controls, got.Tables, got.Started)
-		}
-	}
-}

@@ -70,6 +70,9 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.tables.loaded()
 	s.changes.loaded(s.Keys.record.Changed)
 	s.Escrow.caughtUp = s.Escrow.record.CaughtUpFounding == cfg.Founding
+	if !s.Escrow.caughtUp { // so no table has been backed up since the founding
+		s.BackupSets.failUnfinished()
+	}
 	s.Escrow.callRoll(0)
 	s.roll.over = s.roll.sure // one that an earlier controller has finished doesn't begin again
 	s.Keys.Revocations.keepAnAdministrator()

@@ -18,7 +18,7 @@ func (c escrowContents) gatherBackups(d *wire.CallsDeposit) {
 	d.Set.Schedule = nil
 }
 
-// takeBackups has the jobs that the catalog has missed start over. Those that it has and shouldn't will find their work done.
+// takeBackups takes over the work that the catalog has missed. Deletions go on, and what was being made has failed.
 func (c escrowContents) takeBackups(d *wire.CallsDeposit) {
 	for _, encoded := range d.Jobs {
 		if job := new(wire.BackupJob); job.UnmarshalVT(encoded) == nil && !job.EqualVT(c.backups.jobs[job.Id]) {
@@ -29,9 +29,9 @@ func (c escrowContents) takeBackups(d *wire.CallsDeposit) {
 	c.sets.cuts.raise(d.Set.GetCut())
 	c.sets.update(func(r *wire.BackupSetRecord) {
 		r.Current, r.Cut, r.LastStarted = d.Set.GetCurrent(), d.Set.GetCut(), d.Set.GetLastStarted()
-		r.Controls, r.Moved = d.Set.GetControls(), d.Set.GetMoved()
+		r.Failed = d.Set.GetFailed()
 	})
-	c.sets.NoteControls(c.sets.controls)
+	c.sets.failUnfinished()
 }
 
 // addBackups carries on what another escrow's catalog was making. It deletes nothing, and replaces none of this catalog's work.

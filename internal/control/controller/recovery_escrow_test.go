@@ -366,28 +366,6 @@ func TestAnEmptyCatalogWithOtherSecretsOverwritesNothing(t *testing.T) {
 	w.wantRoutersToGet("first", "later")
 }
 
-// K6.
-func TestAnOldCatalogCarriesOnTheBackupsThatItHasMissed(t *testing.T) {
-	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
-		w.activeTable("players", 1)
-		set := &wire.BackupSet{Id: "set", Status: wire.BackupSet_CREATING}
-		var jobs map[uint64]*wire.BackupJob
-		missing(func() {
-			_, err := answer(w, w.origin(), func() (*wire.Backup, error) {
-				wantCode(w.t, "beginning a set", w.BackupSets.Begin(w.clock, set), codes.OK)
-				wantCode(w.t, "its first member", w.BackupSets.Start(w.call(), set, &wire.BackupSetMember{Table: "players", Backup: "member"}), codes.OK)
-				return w.Backups.Create(w.call(), "", "players", &wire.Backup{Id: "single"})
-			})
-			wantCode(w.t, "beginning a backup", err, codes.OK)
-			jobs = maps.Clone(w.Backups.jobs)
-		})
-		w.run(2 * silence)
-		if !maps.EqualFunc(jobs, w.Backups.jobs, (*wire.BackupJob).EqualVT) || !w.BackupSets.IsCurrent(set) {
-			w.t.Errorf("the jobs were %v, and are %v; the set is %v", jobs, w.Backups.jobs, w.BackupSets.Current())
-		}
-	})
-}
-
 // K17, for a write.
 func TestATableRefusesItsPredecessorsWritesFromAFastClockAfterAnOldCatalog(t *testing.T) {
 	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
@@ -585,25 +563,6 @@ func TestARouterThatCallsAfterThreeEmptyNodesStillShowsThatAClusterIsNotNew(t *t
 	w.Escrow.HearOfEarlierCatalog(w.clock, true)
 	_, err := w.DescribeTable("players")
 	wantCode(t, "describing it", err, codes.Unavailable)
-}
-
-// D221.
-func TestACopyOfTheNodesDoesNotTakeOverTheOriginalsJobsOnASet(t *testing.T) {
-	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
-		w.activeTable("players", 1)
-		w.BackupSets.NoteControls([]string{"original"})
-		var set *wire.BackupSet
-		missing(func() {
-			set = w.beginSet("set")
-			wantCode(w.t, "its first member", w.BackupSets.Start(w.call(), set, &wire.BackupSetMember{Table: "players", Backup: "member"}), codes.OK)
-			w.run(time.Second)
-		})
-		w.BackupSets.NoteControls([]string{"copy"})
-		w.run(2 * silence)
-		if jobs := w.BackupSets.Jobs(); len(jobs) > 0 || !w.BackupSets.IsCurrent(set) || !w.BackupSets.Moved() {
-			w.t.Errorf("the jobs are %v, and the set is %v", jobs, w.BackupSets.record)
-		}
-	})
 }
 
 // H141.

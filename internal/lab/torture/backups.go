@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
 // Archivist returns a script that backs up one busy table after another, with the given pause before each. A table that has transactions follows each.
-// A call that fails under a fault is no breach, but a backup that has begun must end.
+// A call that fails under a fault is no breach, but a backup that has begun must end. It may fail only if the catalog has been founded anew meanwhile.
 func (r *Rig) Archivist(pause time.Duration) func(context.Context) {
 	return func(ctx context.Context) {
 		for i := 0; wait.For(ctx, pause); i++ {
@@ -26,16 +28,35 @@ func (r *Rig) Archivist(pause time.Duration) func(context.Context) {
 }
 
 func (r *Rig) archive(ctx context.Context, table string) {
+	founding := r.latestFounding()
 	backup, err := r.StartBackup(ctx, r.Operator, table)
 	if err != nil {
 		return
 	}
 	if r.AwaitBackup(ctx, r.Operator, &backup) != nil { // the run is over
 		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryLimit)
-		backup.Err = r.AwaitBackup(last, r.Operator, &backup)
+		if err := r.AwaitBackup(last, r.Operator, &backup); err != nil {
+			backup.Err = err
+		}
 		cancel()
 	}
-	r.backups = append(r.backups, backup)
+	if !errors.Is(backup.Err, workload.ErrBackupFailed) || r.latestFounding() == founding {
+		r.backups = append(r.backups, backup)
+	}
+}
+
+// latestFounding returns the number of the last that any control process has agreed to, which names a file in its folder.
+func (r *Rig) latestFounding() (latest uint64) {
+	for _, m := range r.Machines.Members(cluster.Control) {
+		entries, _ := os.ReadDir(m.Dir) // a fault may have taken it
+		for _, entry := range entries {
+			var number uint64
+			if _, err := fmt.Sscanf(entry.Name(), "founding-%d", &number); err == nil {
+				latest = max(latest, number)
+			}
+		}
+	}
+	return latest
 }
 
 // readBackups restores every backup, a few at a time, and puts what it holds into the history.

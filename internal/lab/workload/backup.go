@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -29,15 +30,24 @@ func (rec *Recorder) StartBackup(ctx context.Context, c *client.Client, table st
 	return b, err
 }
 
-// AwaitBackup waits until the backup is available, and notes when that was.
+// ErrBackupFailed is the Err of a backup that the cluster has given up.
+var ErrBackupFailed = errors.New("the backup has failed")
+
+// AwaitBackup waits until the backup is available or has failed, and notes when that was.
 func (rec *Recorder) AwaitBackup(ctx context.Context, c *client.Client, b *Backup) error {
 	return Until(ctx, func() error {
 		var out struct {
-			BackupDescription struct{ BackupDetails struct{ BackupStatus string } }
+			BackupDescription struct {
+				BackupDetails struct{ BackupStatus, Problem string }
+			}
 		}
 		err := c.Call(ctx, client.Dynamo+"DescribeBackup", object{"BackupArn": b.ARN}, &out)
-		if status := out.BackupDescription.BackupDetails.BackupStatus; err == nil && status != "AVAILABLE" {
-			err = fmt.Errorf("it is %s", status)
+		switch details := out.BackupDescription.BackupDetails; {
+		case err != nil || details.BackupStatus == "AVAILABLE":
+		case details.BackupStatus == "FAILED":
+			b.Err = fmt.Errorf("%w: %s", ErrBackupFailed, details.Problem)
+		default:
+			err = fmt.Errorf("it is %s", details.BackupStatus)
 		}
 		b.available = rec.now()
 		return err

@@ -61,6 +61,6 @@ func (b backupSetCalls) describe(ctx context.Context, _ dynamo.Scope, in *struct
 func backupSetDetails(set *wire.BackupSet) object {
 	return object{
 		"SetId": set.Id, "BackupName": set.Name, "Status": set.Status.String(), "CreationDateTime": epochSeconds(set.CreatedMs),
-		"Tables": set.Tables, "Done": set.Done, "Missed": set.Missed, "Problem": set.Problem,
+		"Tables": set.Tables, "Done": set.Done, "Missed": set.Missed, "Problem": set.Problem, "KeepSeconds": float64(set.KeepMs) / 1000,
 	}
 }

@@ -7,3 +7,14 @@ func (b *Backup) FullName() *BackupName {
 
 // Restoring reports whether the table is still being filled from a backup.
 func (t *Table) Restoring() bool { return t.GetRestore() != nil && t.Restore.Stage != Restore_DONE }
+
+// Failed reports whether the job is that of a backup which will never be published.
+func (j *BackupJob) Failed() bool { return j.Makes() && j.Backup.Problem != "" }
+
+// Makes reports whether the job is that of a backup which has yet to be published.
+func (j *BackupJob) Makes() bool {
+	return j != nil && (j.Stage == BackupJob_WRITING || j.Stage == BackupJob_PUBLISHING)
+}
+
+// BackupWasDeleted is the problem of a restore that can never end.
+const BackupWasDeleted = "its backup has been deleted, so the restore can never end. Delete the table, and restore it from another backup"

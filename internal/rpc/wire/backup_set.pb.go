@@ -31,6 +31,7 @@ const (
 	BackupSet_INCOMPLETE BackupSet_Status = 2 // it has ended, and some tables were missed
 	BackupSet_DELETING   BackupSet_Status = 3
 	BackupSet_DAMAGED    BackupSet_Status = 4 // its summary can't be read
+	BackupSet_FAILED     BackupSet_Status = 5 // it was begun before the catalog's latest founding, and had not ended. Only that catalog knows it
 )
 
 // Enum value maps for BackupSet_Status.
@@ -41,6 +42,7 @@ var (
 		2: "INCOMPLETE",
 		3: "DELETING",
 		4: "DAMAGED",
+		5: "FAILED",
 	}
 	BackupSet_Status_value = map[string]int32{
 		"CREATING":   0,
@@ -48,6 +50,7 @@ var (
 		"INCOMPLETE": 2,
 		"DELETING":   3,
 		"DAMAGED":    4,
+		"FAILED":     5,
 	}
 )
 
@@ -132,20 +135,20 @@ func (BackupSetMember_Outcome) EnumDescriptor() ([]byte, []int) {
 
 // A BackupSet is an ordinary backup of each table, and a list of them. This is also the format of its summary in the archive.
 type BackupSet struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // given by its creator, and not unique
-	Status    BackupSet_Status       `protobuf:"varint,3,opt,name=status,proto3,enum=heatsink.v1.BackupSet_Status" json:"status,omitempty"`
-	CreatedMs int64                  `protobuf:"varint,4,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	List      *BackupFile            `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"` // holds its BackupSetMembers; absent until the tables have been listed
-	Tables    uint32                 `protobuf:"varint,6,opt,name=tables,proto3" json:"tables,omitempty"`
-	Started   uint32                 `protobuf:"varint,7,opt,name=started,proto3" json:"started,omitempty"` // how many members have been given a job at this status, in the list's order
-	Missed    uint32                 `protobuf:"varint,8,opt,name=missed,proto3" json:"missed,omitempty"`
-	Schedule  uint64                 `protobuf:"fixed64,11,opt,name=schedule,proto3" json:"schedule,omitempty"` // the ID of the BackupSchedule that made it; zero if a person did
-	Number    uint64                 `protobuf:"varint,12,opt,name=number,proto3" json:"number,omitempty"`      // among that schedule's sets. Unlike dates, these rise whatever the clocks do
-	// Only in answers.
-	Done          uint32 `protobuf:"varint,9,opt,name=done,proto3" json:"done,omitempty"`
-	Problem       string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // given by its creator, and not unique
+	Status        BackupSet_Status       `protobuf:"varint,3,opt,name=status,proto3,enum=heatsink.v1.BackupSet_Status" json:"status,omitempty"`
+	CreatedMs     int64                  `protobuf:"varint,4,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	List          *BackupFile            `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"` // holds its BackupSetMembers; absent until the tables have been listed
+	Tables        uint32                 `protobuf:"varint,6,opt,name=tables,proto3" json:"tables,omitempty"`
+	Started       uint32                 `protobuf:"varint,7,opt,name=started,proto3" json:"started,omitempty"` // how many members have been given a job at this status, in the list's order
+	Missed        uint32                 `protobuf:"varint,8,opt,name=missed,proto3" json:"missed,omitempty"`
+	Schedule      uint64                 `protobuf:"fixed64,11,opt,name=schedule,proto3" json:"schedule,omitempty"`          // the ID of the BackupSchedule that made it; zero if a person did
+	Number        uint64                 `protobuf:"varint,12,opt,name=number,proto3" json:"number,omitempty"`               // among that schedule's sets. Unlike dates, these rise whatever the clocks do
+	KeepMs        int64                  `protobuf:"varint,13,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"` // the --backup-keep that it was made under. No schedule deletes it sooner, or at all if this is zero
+	Done          uint32                 `protobuf:"varint,9,opt,name=done,proto3" json:"done,omitempty"`                    // only in answers
+	Problem       string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`              // in the catalog, only of a set that has failed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +249,13 @@ func (x *BackupSet) GetSchedule() uint64 {
 func (x *BackupSet) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *BackupSet) GetKeepMs() int64 {
+	if x != nil {
+		return x.KeepMs
 	}
 	return 0
 }
@@ -384,8 +394,7 @@ type BackupSetRecord struct {
 	Cut            uint64                 `protobuf:"varint,610,opt,name=cut,proto3" json:"cut,omitempty"`                                           // the number of that at which the current set is being made; zero if it began below level 4
 	LastStarted    string                 `protobuf:"bytes,611,opt,name=last_started,json=lastStarted,proto3" json:"last_started,omitempty"`         // with a cut: the name of the last table that has been given its job
 	OwedTombstones []string               `protobuf:"bytes,80,rep,name=owed_tombstones,json=owedTombstones,proto3" json:"owed_tombstones,omitempty"` // backups and sets that were deleted from a store with no room to say so
-	Controls       []string               `protobuf:"bytes,612,rep,name=controls,proto3" json:"controls,omitempty"`                                  // the addresses of the control processes that last worked on the current set
-	Moved          bool                   `protobuf:"varint,613,opt,name=moved,proto3" json:"moved,omitempty"`                                       // all of them have changed since it began, so another cluster may be making it too
+	Failed         []*BackupSet           `protobuf:"bytes,614,rep,name=failed,proto3" json:"failed,omitempty"`                                      // the oldest first
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -455,18 +464,11 @@ func (x *BackupSetRecord) GetOwedTombstones() []string {
 	return nil
 }
 
-func (x *BackupSetRecord) GetControls() []string {
+func (x *BackupSetRecord) GetFailed() []*BackupSet {
 	if x != nil {
-		return x.Controls
+		return x.Failed
 	}
 	return nil
-}
-
-func (x *BackupSetRecord) GetMoved() bool {
-	if x != nil {
-		return x.Moved
-	}
-	return false
 }
 
 type BackupSchedule struct {
@@ -705,7 +707,7 @@ var File_backup_set_proto protoreflect.FileDescriptor
 
 const file_backup_set_proto_rawDesc = "" +
 	"\n" +
-	"\x10backup_set.proto\x12\vheatsink.v1\x1a\fbackup.proto\"\xb0\x03\n" +
+	"\x10backup_set.proto\x12\vheatsink.v1\x1a\fbackup.proto\"\xd5\x03\n" +
 	"\tBackupSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
@@ -717,17 +719,20 @@ const file_backup_set_proto_rawDesc = "" +
 	"\astarted\x18\a \x01(\rR\astarted\x12\x16\n" +
 	"\x06missed\x18\b \x01(\rR\x06missed\x12\x1a\n" +
 	"\bschedule\x18\v \x01(\x06R\bschedule\x12\x16\n" +
-	"\x06number\x18\f \x01(\x04R\x06number\x12\x12\n" +
+	"\x06number\x18\f \x01(\x04R\x06number\x12\x17\n" +
+	"\akeep_ms\x18\r \x01(\x03R\x06keepMs\x12\x12\n" +
 	"\x04done\x18\t \x01(\rR\x04done\x12\x18\n" +
 	"\aproblem\x18\n" +
-	" \x01(\tR\aproblem\"P\n" +
+	" \x01(\tR\aproblem\"\\\n" +
 	"\x06Status\x12\f\n" +
 	"\bCREATING\x10\x00\x12\r\n" +
 	"\tAVAILABLE\x10\x01\x12\x0e\n" +
 	"\n" +
 	"INCOMPLETE\x10\x02\x12\f\n" +
 	"\bDELETING\x10\x03\x12\v\n" +
-	"\aDAMAGED\x10\x04\"\xd3\x01\n" +
+	"\aDAMAGED\x10\x04\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x05\"\xd3\x01\n" +
 	"\x0fBackupSetMember\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x06R\atableId\x12\x16\n" +
@@ -740,15 +745,14 @@ const file_backup_set_proto_rawDesc = "" +
 	"\n" +
 	"\x06MISSED\x10\x03\"J\n" +
 	"\x10BackupSetMembers\x126\n" +
-	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\x90\x02\n" +
+	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\x9d\x02\n" +
 	"\x0fBackupSetRecord\x120\n" +
 	"\acurrent\x18\x01 \x01(\v2\x16.heatsink.v1.BackupSetR\acurrent\x127\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1b.heatsink.v1.BackupScheduleR\bschedule\x12\x11\n" +
 	"\x03cut\x18\xe2\x04 \x01(\x04R\x03cut\x12\"\n" +
 	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\x12'\n" +
-	"\x0fowed_tombstones\x18P \x03(\tR\x0eowedTombstones\x12\x1b\n" +
-	"\bcontrols\x18\xe4\x04 \x03(\tR\bcontrols\x12\x15\n" +
-	"\x05moved\x18\xe5\x04 \x01(\bR\x05moved\"p\n" +
+	"\x0fowed_tombstones\x18P \x03(\tR\x0eowedTombstones\x12/\n" +
+	"\x06failed\x18\xe6\x04 \x03(\v2\x16.heatsink.v1.BackupSetR\x06failedJ\x06\b\xe4\x04\x10\xe5\x04J\x06\b\xe5\x04\x10\xe6\x04\"p\n" +
 	"\x0eBackupSchedule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bbegun_ms\x18\x02 \x01(\x03R\abegunMs\x12\x17\n" +
@@ -799,14 +803,15 @@ var file_backup_set_proto_depIdxs = []int32{
 	3,  // 3: heatsink.v1.BackupSetMembers.members:type_name -> heatsink.v1.BackupSetMember
 	2,  // 4: heatsink.v1.BackupSetRecord.current:type_name -> heatsink.v1.BackupSet
 	6,  // 5: heatsink.v1.BackupSetRecord.schedule:type_name -> heatsink.v1.BackupSchedule
-	2,  // 6: heatsink.v1.BackupSetList.sets:type_name -> heatsink.v1.BackupSet
-	2,  // 7: heatsink.v1.BackupSetPage.set:type_name -> heatsink.v1.BackupSet
-	3,  // 8: heatsink.v1.BackupSetPage.members:type_name -> heatsink.v1.BackupSetMember
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 6: heatsink.v1.BackupSetRecord.failed:type_name -> heatsink.v1.BackupSet
+	2,  // 7: heatsink.v1.BackupSetList.sets:type_name -> heatsink.v1.BackupSet
+	2,  // 8: heatsink.v1.BackupSetPage.set:type_name -> heatsink.v1.BackupSet
+	3,  // 9: heatsink.v1.BackupSetPage.members:type_name -> heatsink.v1.BackupSetMember
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_backup_set_proto_init() }

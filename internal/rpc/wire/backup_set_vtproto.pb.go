@@ -35,6 +35,7 @@ func (m *BackupSet) CloneVT() *BackupSet {
 	r.Missed = m.Missed
 	r.Schedule = m.Schedule
 	r.Number = m.Number
+	r.KeepMs = m.KeepMs
 	r.Done = m.Done
 	r.Problem = m.Problem
 	if len(m.unknownFields) > 0 {
@@ -100,16 +101,17 @@ func (m *BackupSetRecord) CloneVT() *BackupSetRecord {
 	r.Schedule = m.Schedule.CloneVT()
 	r.Cut = m.Cut
 	r.LastStarted = m.LastStarted
-	r.Moved = m.Moved
 	if rhs := m.OwedTombstones; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OwedTombstones = tmpContainer
 	}
-	if rhs := m.Controls; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Controls = tmpContainer
+	if rhs := m.Failed; rhs != nil {
+		tmpContainer := make([]*BackupSet, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Failed = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -255,6 +257,9 @@ func (this *BackupSet) EqualVT(that *BackupSet) bool {
 	if this.Number != that.Number {
 		return false
 	}
+	if this.KeepMs != that.KeepMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -353,17 +358,22 @@ func (this *BackupSetRecord) EqualVT(that *BackupSetRecord) bool {
 	if this.LastStarted != that.LastStarted {
 		return false
 	}
-	if len(this.Controls) != len(that.Controls) {
+	if len(this.Failed) != len(that.Failed) {
 		return false
 	}
-	for i, vx := range this.Controls {
-		vy := that.Controls[i]
-		if vx != vy {
-			return false
+	for i, vx := range this.Failed {
+		vy := that.Failed[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BackupSet{}
+			}
+			if q == nil {
+				q = &BackupSet{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
-	}
-	if this.Moved != that.Moved {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -535,6 +545,11 @@ func (m *BackupSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Number != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
@@ -744,27 +759,18 @@ func (m *BackupSetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Moved {
-		i--
-		if m.Moved {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x26
-		i--
-		dAtA[i] = 0xa8
-	}
-	if len(m.Controls) > 0 {
-		for iNdEx := len(m.Controls) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Controls[iNdEx])
-			copy(dAtA[i:], m.Controls[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Controls[iNdEx])))
+	if len(m.Failed) > 0 {
+		for iNdEx := len(m.Failed) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Failed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x26
 			i--
-			dAtA[i] = 0xa2
+			dAtA[i] = 0xb2
 		}
 	}
 	if len(m.LastStarted) > 0 {
@@ -1078,6 +1084,9 @@ func (m *BackupSet) SizeVT() (n int) {
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
+	if m.KeepMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1149,14 +1158,11 @@ func (m *BackupSetRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Controls) > 0 {
-		for _, s := range m.Controls {
-			l = len(s)
+	if len(m.Failed) > 0 {
+		for _, e := range m.Failed {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Moved {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1547,6 +1553,25 @@ func (m *BackupSet) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepMs", wireType)
+			}
+			m.KeepMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1986,11 +2011,11 @@ func (m *BackupSetRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastStarted = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 612:
+		case 614:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Controls", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Failed", wireType)
 			}
-			var stringLen uint64
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2000,44 +2025,26 @@ func (m *BackupSetRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Controls = append(m.Controls, string(dAtA[iNdEx:postIndex]))
+			m.Failed = append(m.Failed, &BackupSet{})
+			if err := m.Failed[len(m.Failed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
-		case 613:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Moved", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Moved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

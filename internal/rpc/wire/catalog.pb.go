@@ -902,7 +902,7 @@ type BackupJob struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // the call that started it
 	Stage           BackupJob_Stage        `protobuf:"varint,2,opt,name=stage,proto3,enum=heatsink.v1.BackupJob_Stage" json:"stage,omitempty"`
-	Backup          *Backup                `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup          *Backup                `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`                                              // if it is being made and has a problem, it has failed, and the job only waits for its deletion
 	DeletedBy       uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`                     // the call
 	By              string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                                                      // the access key that started it
 	KeepsName       bool                   `protobuf:"varint,45,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`                     // of a restore below level 5, for release 0.4, which otherwise loads no request IDs

@@ -26,7 +26,9 @@ const (
 	// Oldest is the lowest level at which this build can take part in a cluster.
 	Oldest Level = 4
 
-	RestoredIDs Level = 5 // a restored table knows that it has all its request IDs
+	RestoredIDs   Level = 5 // a restored table knows that it has all its request IDs
+	KeptSets      Level = 5 // a backup set records how long it is kept
+	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
 
 	latest Level = 5
 )
@@ -71,7 +73,7 @@ const (
 var introduced = map[Level][]string{
 	5: {
 		// Backups.
-		"Restore.has_all_ids",
+		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},
 }
 
