@@ -15,7 +15,6 @@ import (
 	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
 )
@@ -37,10 +36,7 @@ type encodable interface {
 	UnmarshalVT([]byte) error
 }
 
-func (r *relay) relayable(method string) bool {
-	if method == wire.Control_Report_FullMethodName {
-		return r.service.level.Allows(level.Detours)
-	}
+func relayable(method string) bool {
 	return strings.HasPrefix(method, "/"+wire.Control_ServiceDesc.ServiceName+"/") && method != wire.Control_ReportMember_FullMethodName
 }
 
@@ -50,7 +46,7 @@ func (r *relay) intercept(ctx context.Context, request any, call *grpc.UnaryServ
 		r.service.member.Nodes.Heard(report.GetNode().GetAddress())
 	}
 	silent := metadata.ValueFromIncomingContext(ctx, client.SilentHeader)
-	if len(silent) == 0 || !r.relayable(call.FullMethod) {
+	if len(silent) == 0 || !relayable(call.FullMethod) {
 		return serve(ctx, request)
 	}
 	elected := r.service.member.Elected()
@@ -72,10 +68,7 @@ func (r *relay) send(ctx context.Context, elected, method string, request encoda
 
 	var trailer metadata.MD
 	encoded, _ := request.MarshalVT() // generated code, which can't fail
-	call := &wire.RelayedCall{Method: method, Request: encoded}
-	if r.service.level.Allows(level.Detours) {
-		call.Via = r.service.cfg.Advertise
-	}
+	call := &wire.RelayedCall{Method: method, Request: encoded, Via: r.service.cfg.Advertise}
 	answer, err := wire.NewRelayClient(r.service.peers.Conn(elected)).Relay(relayed, call, grpc.Trailer(&trailer))
 	switch {
 	case err == nil:

@@ -12,7 +12,6 @@ import (
 
 	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 const (
@@ -80,10 +79,7 @@ func (s *sender) doubt(address string) {
 
 // search tries all the ways to a node at once, and takes the straight one if that works.
 func (s *sender) search(address string, w *way) {
-	vias := []string{""}
-	if s.level.Allows(level.Detours) {
-		vias = append(vias, s.others...)
-	}
+	vias := append([]string{""}, s.others...)
 	works := make([]bool, len(vias))
 	var trying sync.WaitGroup
 	for i, via := range vias {

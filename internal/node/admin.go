@@ -126,9 +126,8 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 		report.Nodes, report.Revocations = n.allNodes.latest.Load().GetAddresses(), n.revoked.saved.Load()
 		report.Deposits = n.deposits.saved.Load()
 	}
-	if alive, dead := n.mesh.census(); n.level.Allows(level.Detours) {
-		report.PeersUp, report.PeersDown = uint32(len(alive)), dead
-	}
+	alive, dead := n.mesh.census()
+	report.PeersUp, report.PeersDown = uint32(len(alive)), dead
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {

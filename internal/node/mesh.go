@@ -18,7 +18,6 @@ import (
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/evloop"
-	"heatsink/internal/sys/level"
 )
 
 // idleLimit is how long an unused connection is kept to a node that is no peer, such as a lender.
@@ -178,7 +177,7 @@ func (m *mesh) doubtsReads() bool {
 
 // controlAnswered takes the acknowledgement of a report.
 func (m *mesh) controlAnswered(keepWatching []string) {
-	fit := m.node.currentConditions().FitToLead() && m.node.level.Allows(level.Detours)
+	fit := m.node.currentConditions().FitToLead()
 	m.track(func(now time.Duration) {
 		m.tracker.ControlAnswered(now, fit)
 		for _, address := range keepWatching {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/wait"
 )
 
@@ -23,11 +22,7 @@ func (n *node) gatherSeals() bool {
 	default:
 		return false
 	}
-	switch {
-	case !n.level.Gate.Allows(level.Seals):
-		slog.Warn("the disk can't be sealed for the reboot before 'heatsink upgrade --finish'")
-		return false
-	case n.currentConditions().Disk == wire.Fullness_EXHAUSTED || n.stalled.Load():
+	if n.currentConditions().Disk == wire.Fullness_EXHAUSTED || n.stalled.Load() {
 		slog.Warn("the disk can't be sealed for the reboot, since it takes no writes")
 		return false
 	}

@@ -148,16 +148,16 @@ func TestOnlySoManyStrangersWaitLongForASilentControl(t *testing.T) {
 
 func TestALevelIsDeniedOnlyOnNewsThatIsLaterThanTheRequest(t *testing.T) {
 	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
-		for _, at := range []level.Level{level.Transactions - 1, level.Transactions} {
+		for _, at := range []level.Level{level.Oldest, level.Newest} {
 			control.level.Store(uint32(at))
-			if allowed, err := b.AwaitLevel(level.Transactions); allowed != (at == level.Transactions) || err != nil {
+			if allowed, err := b.AwaitLevel(level.Newest); allowed != (at == level.Newest) || err != nil {
 				t.Errorf("at level %d: %t, %v", at, allowed, err)
 			}
 		}
 	})
 	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
 		control.silent.Store(true)
-		if _, err := b.AwaitLevel(level.Transactions); err == nil {
+		if _, err := b.AwaitLevel(level.Newest); err == nil {
 			t.Error("it tells the level, which it can't know")
 		}
 	})

@@ -14,7 +14,6 @@ import (
 	"heatsink/internal/backup/archive"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // A cutAgent notes the cut of each call, and has lost one of them by the time that it is asked for a table's third segment.
@@ -131,7 +130,6 @@ func TestAMemberThatLosesAFileOnceSealedIsCopiedAgainAtItsSetsCut(t *testing.T) 
 
 func TestASetPairsNoOldItemsWithANewTimeToLive(t *testing.T) {
 	withSets(t, Schedule{}, func(c *setCluster) {
-		c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.BackupCuts)}).MarshalVT()
 		c.elect(func(s *Sets) {
 			c.look(s, func(s *controller.Controller, now time.Duration) {
 				c.check(s.BackupSets.Begin(now, &wire.BackupSet{Id: archive.NewID(c.dateMs.Load(), 1), CreatedMs: c.dateMs.Load()}))

@@ -48,7 +48,7 @@ func withSets(t *testing.T, schedule Schedule, f func(*setCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &setCluster{cluster: newCluster(t), schedule: schedule}
 		c.agents = &c.quick
-		c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.BackupSets)}).MarshalVT()
+		c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.Newest)}).MarshalVT()
 		c.dateMs.Store(time.Now().UnixMilli())
 		f(c)
 	})

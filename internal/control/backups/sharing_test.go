@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/backup/archive"
 	"heatsink/internal/backup/bucket/buckettest"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/knownbug"
@@ -67,30 +66,6 @@ func TestNothingIsDeletedWhileAnotherClusterRestoresIt(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Release 0.3 ends a restore without withdrawing its notice.
-func TestABackupIsDeletedThoughItsOwnClusterHasLeftANotice(t *testing.T) {
-	if knownbug.Fails(t, "H181", "another cluster is restoring") {
-		return
-	}
-	withSets(t, Schedule{}, func(c *setCluster) {
-		name := c.startBackup()
-		c.finishThroughElections("backup")
-		var table *wire.Table
-		c.term(func(m *Manager) {
-			var err error
-			table, err = m.Restore(c.Context(), c.origin(), 1, &wire.RestoreRequest{Backup: name, Table: "copy"})
-			c.check(err)
-		})
-		c.finishThroughElections("restore")
-		c.check(c.store.Announce(c.Context(), archive.Restore{Backup: name.Id, Job: table.Id}))
-		c.term(func(m *Manager) {
-			if _, err := m.Delete(c.Context(), c.origin(), &wire.BackupDeletion{Table: name.Table, Id: name.Id}); err != nil {
-				c.Error(err)
-			}
-		})
-	})
 }
 
 func TestAnOldCatalogBringsBackNoDeletedBackup(t *testing.T) {

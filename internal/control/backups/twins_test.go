@@ -8,7 +8,6 @@ import (
 
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // twin is started from a copy of the catalog, shares the store, and keeps its sets for only an hour.
@@ -27,7 +26,6 @@ func TestACopyOfACatalogAtOtherAddressesDeletesNoEarlierSet(t *testing.T) {
 	for third, kept := range map[string]bool{"z": true, "c": false} { // with "c", two of three processes have been replaced
 		withSets(t, Schedule{Every: day}, func(c *setCluster) {
 			c.controls = []string{"a", "b", "c"}
-			c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.ScheduleHomes)}).MarshalVT()
 			var first *wire.BackupSet
 			c.elect(func(s *Sets) { first = c.after(s, 0)[0] })
 			twin := c.twin("x", "y", third)
@@ -44,7 +42,6 @@ func TestACopyOfACatalogAtOtherAddressesDeletesNoEarlierSet(t *testing.T) {
 func TestACopyThatWasTakenDuringASetLeavesThatToTheOriginal(t *testing.T) {
 	withSets(t, Schedule{Every: day}, func(c *setCluster) {
 		c.controls = []string{"a"}
-		c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.ScheduleHomes)}).MarshalVT()
 		c.elect(func(s *Sets) {
 			c.after(s, 0)
 			c.quick.broken.Store(c.addTables(s, 1).Id)
@@ -67,7 +64,6 @@ func TestASetIsFinishedAtNewAddressesAndByItsOriginalToo(t *testing.T) {
 	for _, schedule := range []Schedule{{}, {Every: day}} {
 		withSets(t, schedule, func(c *setCluster) {
 			c.controls = []string{"a"}
-			c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.ScheduleHomes)}).MarshalVT()
 			var id string
 			c.elect(func(s *Sets) {
 				c.after(s, 0)

@@ -6,11 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // cutNumbers issues the numbers of cuts. None is issued twice, even by an old copy of the catalog.
@@ -49,7 +45,6 @@ type BackupCuts struct {
 	backups *Backups
 	sets    *BackupSets
 	tables  *tableSet
-	levels  *Levels
 	out     *outbox
 }
 
@@ -61,11 +56,6 @@ func (b *BackupCuts) Take(now time.Duration, job *wire.BackupJob) (cut *wire.Cut
 	}
 	if cut := b.backups.jobs[job.Id].Cut; cut != nil {
 		return cut, nil, nil
-	}
-	if err := b.levels.Require(now, level.BackupCuts); status.Code(err) == codes.Unavailable {
-		return nil, nil, err
-	} else if err != nil {
-		return nil, nil, nil
 	}
 	var waiting []*wire.BackupJob
 	for _, other := range b.backups.jobs {

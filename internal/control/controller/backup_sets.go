@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // setsKey stands for an access key in the jobs of a set. So a set gets one key's share of the places, and of each node's turns.
@@ -55,9 +54,6 @@ func (b *BackupSets) Jobs() (jobs []*wire.BackupJob) {
 
 // Begin starts to make or to delete a set, as its status says.
 func (b *BackupSets) Begin(now time.Duration, set *wire.BackupSet) error {
-	if err := b.levels.Require(now, level.BackupSets); err != nil {
-		return err
-	}
 	if other := b.record.Current; other != nil {
 		return status.Errorf(codes.FailedPrecondition, "backup set %s is %s, and control works on one at a time", other.Id, other.Status)
 	}
@@ -69,10 +65,8 @@ func (b *BackupSets) Begin(now time.Duration, set *wire.BackupSet) error {
 func (b *BackupSets) begin(set *wire.BackupSet) {
 	b.update(func(r *wire.BackupSetRecord) {
 		r.Current, r.Cut, r.LastStarted = set, 0, ""
-		if r.Controls, r.Moved = nil, false; b.levels.allows(level.ScheduleHomes) {
-			r.Controls = b.controls
-		}
-		if set.Status == wire.BackupSet_CREATING && b.levels.allows(level.BackupCuts) {
+		r.Controls, r.Moved = b.controls, false
+		if set.Status == wire.BackupSet_CREATING {
 			r.Cut = b.cuts.next()
 		}
 	})
@@ -172,9 +166,9 @@ func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupS
 // Schedule returns how the schedule stands, or nil if there has never been one.
 func (b *BackupSets) Schedule() *wire.BackupSchedule { return b.record.Schedule }
 
-// EnsureSchedule starts one at that date if there is none, and the cluster's level allows that.
+// EnsureSchedule starts one at that date if there is none.
 func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) {
-	if b.record.Schedule == nil && b.levels.Require(now, level.BackupSets) == nil {
+	if b.record.Schedule == nil {
 		b.update(func(r *wire.BackupSetRecord) { r.Schedule = &wire.BackupSchedule{Id: id, GoodMs: dateMs} })
 	}
 }
@@ -183,7 +177,7 @@ func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) 
 // so that the catalog may be a copy of one that is still in use.
 func (b *BackupSets) MoveSchedule(controls []string) (elsewhere bool) {
 	before := b.record.Schedule.GetControls()
-	if b.record.Schedule == nil || slices.Equal(before, controls) || !b.levels.allows(level.ScheduleHomes) {
+	if b.record.Schedule == nil || slices.Equal(before, controls) {
 		return false
 	}
 	b.update(func(r *wire.BackupSetRecord) { r.Schedule.Controls = controls })
@@ -199,7 +193,7 @@ func allNew(before, controls []string) bool {
 func (b *BackupSets) NoteControls(controls []string) {
 	was := b.record
 	b.controls = controls
-	if was.Current == nil || len(controls) == 0 || slices.Equal(was.Controls, controls) || len(was.Controls) == 0 && !b.levels.allows(level.ScheduleHomes) {
+	if was.Current == nil || len(controls) == 0 || slices.Equal(was.Controls, controls) {
 		return
 	}
 	b.update(func(r *wire.BackupSetRecord) { r.Controls = controls })

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // maxOwedTombstones is far more than the jobs that can be under way as a store fills. Deleting anything older makes room.
@@ -12,7 +11,7 @@ const maxOwedTombstones = 1000
 
 // OweTombstone records that a backup or set is gone from a store that had no room to say so. It reports whether it could.
 func (b *BackupSets) OweTombstone(id string) bool {
-	if !b.levels.allows(level.OwedTombstones) || len(b.record.OwedTombstones) >= maxOwedTombstones {
+	if len(b.record.OwedTombstones) >= maxOwedTombstones {
 		return false
 	}
 	b.update(func(r *wire.BackupSetRecord) { r.OwedTombstones = append(r.OwedTombstones, id) })

@@ -112,27 +112,27 @@ func newController(cfg Config) *Controller {
 		leftovers: s.leftovers, placement: s.placement, reserving: map[*table]struct{}{},
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
-	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement, levels: s.Levels}
+	s.directories = &directories{regrouped: true, stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
 		policy: cfg.Policy, founding: cfg.Founding, random: cfg.Rand, directories: s.directories,
 		tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
 	}
 	s.Losses = &Losses{
-		date: s.date, tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, levels: s.Levels, out: s.out,
+		date: s.date, tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, out: s.out,
 		processes: s.processes, lifecycle: s.lifecycle,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
 	s.preparations = &preparations{
 		byTable: map[*table]*spreading{}, due: map[*table]struct{}{}, date: s.date, tables: s.tables, lifecycle: s.lifecycle, placement: s.placement,
-		levels: s.Levels, merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
+		merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
 	}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
 	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), cuts: cuts, backups: s.Backups, tables: s.tables, levels: s.Levels, out: s.out}
-	s.BackupCuts = &BackupCuts{keepers: map[*partition]bool{}, numbers: cuts, backups: s.Backups, sets: s.BackupSets, tables: s.tables, levels: s.Levels, out: s.out}
+	s.BackupCuts = &BackupCuts{keepers: map[*partition]bool{}, numbers: cuts, backups: s.Backups, sets: s.BackupSets, tables: s.tables, out: s.out}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
 	s.Escrow = &Escrow{
 		record: newEscrowRecord(), held: map[*node]*holding{}, founding: cfg.Founding, cipher: escrowCipher(cfg.EscrowKey),
@@ -141,9 +141,9 @@ func newController(cfg Config) *Controller {
 	s.lifecycle.escrow = s.Escrow
 	s.Keys.Revocations = &Revocations{
 		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},
-		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, escrow: s.Escrow, levels: s.Levels, out: s.out, log: cfg.Log,
+		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, escrow: s.Escrow, out: s.out, log: cfg.Log,
 	}
-	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, levels: s.Levels, directories: s.directories}
+	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, directories: s.directories}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
 		tables: s.tables, nodes: s.nodes, roll: s.roll, escrow: s.Escrow, lifecycle: s.lifecycle, decisions: s.decisions, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
@@ -154,7 +154,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.indexes = &globalIndexes{
 		pending: map[*table]struct{}{}, due: map[*table]struct{}{}, policy: cfg.Policy, random: cfg.Rand, date: s.date,
-		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, directories: s.directories, log: cfg.Log, levels: s.Levels, limits: s.Limits, reconsider: s.reconsider,
+		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, directories: s.directories, log: cfg.Log, limits: s.Limits, reconsider: s.reconsider,
 	}
 	s.Escrow.contents = escrowContents{
 		keys: s.Keys, firstKey: cfg.FirstKey, nodes: s.nodes, decisions: s.decisions, tables: s.tables, lifecycle: s.lifecycle, catchUp: s.catchUp, strays: s.strays,

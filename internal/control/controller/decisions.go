@@ -13,7 +13,6 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 const (
@@ -90,10 +89,10 @@ func once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 		})
 		if made && decides(err) {
 			decision := decisionOf(origin, answer, err)
-			if status.Code(err) != codes.InvalidArgument && s.Levels.allows(level.SharedDecisions) { // that may be for a limit of this key's
+			if status.Code(err) != codes.InvalidArgument { // that may be for a limit of this key's
 				decision.SharedName = origin.SharedId
 			}
-			if table, _ := any(answer).(*wire.Table); table.GetStatus() == wire.Table_DELETING && s.Levels.allows(level.LastDescriptions) {
+			if table, _ := any(answer).(*wire.Table); table.GetStatus() == wire.Table_DELETING {
 				decision.Deleted = table.CloneVT()
 			}
 			d.remember(now, origin, decision)

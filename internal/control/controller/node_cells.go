@@ -9,7 +9,6 @@ import (
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // maxCells bounds what a node's report is believed to say.
@@ -29,7 +28,6 @@ func (cfg Config) cellSize() int {
 type cellSet struct {
 	nodes       *nodeSet
 	roll        *rollCall
-	levels      *Levels
 	directories *directories
 }
 
@@ -49,7 +47,7 @@ func (cs *cellSet) record(n *node, m *wire.Membership) {
 
 // review waits for the nodes to have said where they belong.
 func (cs *cellSet) review(now time.Duration) {
-	if !cs.levels.allows(level.Cells) || !cs.nodes.warm(now) || !cs.roll.sure {
+	if !cs.nodes.warm(now) || !cs.roll.sure {
 		return
 	}
 	was := cs.nodes.placement.Cells()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 func (w *world) cellsByNode() map[string]uint32 {
@@ -18,11 +17,8 @@ func (w *world) cellsByNode() map[string]uint32 {
 	return cells
 }
 
-func TestCellsWaitForTheLevelAndSurviveElectionsAndAnOldCatalog(t *testing.T) {
+func TestCellsFormAndSurviveElectionsAndAnOldCatalog(t *testing.T) {
 	w := newWorld(t, 12)
-	w.cfg.CellSize, w.cfg.Level = 4, level.NewGate(level.Cells-1)
-	w.failOver()
-	w.run(time.Second)
 	wide := w.activeTable("wide", 10_000)
 	for i := range 12 {
 		w.activeTable(fmt.Sprint("small", i), 10)
@@ -30,11 +26,12 @@ func TestCellsWaitForTheLevelAndSurviveElectionsAndAnOldCatalog(t *testing.T) {
 	w.run(20 * time.Second)
 	pools := func() int { return len(w.hosts[0].directories[wide.Id].GetCells()) }
 	if w.placement.Cells() != 1 || pools() != 0 {
-		t.Fatalf("at level 1 there are %d cells and %d pools", w.placement.Cells(), pools())
+		t.Fatalf("at first there are %d cells and %d pools", w.placement.Cells(), pools())
 	}
 	old := maps.Clone(w.catalog)
 
-	w.Levels.raise(level.Cells)
+	w.cfg.CellSize = 4
+	w.failOver()
 	w.run(time.Minute)
 	for i := range uint64(4) { // these make a cell by themselves, which no fresh start would give them
 		id := &wire.Identity{Address: fmt.Sprint("new", i), Store: 2000 + i, Boot: 2000 + i}
@@ -54,7 +51,7 @@ func TestCellsWaitForTheLevelAndSurviveElectionsAndAnOldCatalog(t *testing.T) {
 	}
 	for _, goBack := range []bool{false, true} {
 		if goBack {
-			w.catalog, w.cfg.Level = old, level.NewGate(level.Cells)
+			w.catalog = old
 			w.cfg.Founding++
 		}
 		w.failOver()

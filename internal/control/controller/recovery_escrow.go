@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 const escrowParts = int(wire.Deposit_CALLS) + 1
@@ -87,10 +86,7 @@ func labelOf(d *wire.Deposit) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(d.Part)}, d.Origin), d.Version)
 }
 
-// inUse doesn't wait for an old catalog to learn the cluster's level.
-func (e *Escrow) inUse() bool {
-	return e.cipher != nil && (e.levels.allows(level.Escrow) || len(e.record.Keepers.Present) > 0)
-}
+func (e *Escrow) inUse() bool { return e.cipher != nil }
 
 func (e *Escrow) save() { e.out.put(escrowKey, e.record) }
 
@@ -227,7 +223,7 @@ func (e *Escrow) receipt() (check func() error) {
 	}
 	r := e.next
 	return func() error {
-		if !e.inUse() && e.levels.current != 0 {
+		if !e.inUse() {
 			return nil
 		}
 		anyLeft := e.nodes.countKeepers(e.record.Keepers.Present, func(*node) bool { return true }).yes > 0

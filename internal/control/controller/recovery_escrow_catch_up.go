@@ -140,7 +140,7 @@ func (e *Escrow) heardEnough(now time.Duration) bool {
 		return true
 	case e.routerKnowsBetter(now) || e.tooFewToBeNew():
 		return false
-	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level.Escrow, in which all nodes are told of revocations
+	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level 4, in which all nodes are told of revocations
 		return !e.lacksKey() && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
 	default:
 		return len(unheard) == 0 && (waited || !short && !e.roll.forgetful && e.nodes.warm(now))

@@ -43,7 +43,7 @@ func (e *Escrow) noteOrdered(t *table) {
 	}
 }
 
-// orderPending takes into a new escrow the changes that were acknowledged below level.Escrow, and are still under way.
+// orderPending takes into a new escrow the changes that were acknowledged below level 4, and are still under way.
 func (c escrowContents) orderPending() {
 	for _, t := range inOrder(maps.Keys(c.lifecycle.unsettled)) {
 		if t.Table.Status != wire.Table_ACTIVE && !t.Table.Hidden() {

@@ -626,23 +626,19 @@ func TestAnOldCatalogCatchesUpWithoutTheLargestOfUnevenZones(t *testing.T) {
 }
 
 // D222.
-func TestAChangeThatIsPendingAsTheUpgradeIsFinishedIsKept(t *testing.T) {
+func TestAChangeThatRelease03LeftPendingIsKept(t *testing.T) {
 	for _, deletes := range []bool{false, true} {
-		w := newWorld(t, 0)
-		w.cfg.Level = level.NewGate(level.Escrow - 1)
-		w.goBack(map[string][]byte{})
-		w.join(3)
+		w := newWorldWithoutEscrow(t, 3)
 		w.activeTable("players", 1)
 		w.losing(func() {
 			w.deliver = func(c Command) bool { return c.Op.GetConfigure() == nil }
 			if w.must(w.askToUpdate(budgets(2))); deletes {
 				w.must(w.askToDelete(w.origin()))
 			}
-			if w.Escrow.inUse() {
-				t.Fatal("the upgrade is finished already")
-			}
-			_, err := answer(w, w.origin(), func() (any, error) { w.Levels.raise(level.Escrow); return nil, nil })
-			wantCode(t, "finishing the upgrade", err, codes.OK)
+			w.round()
+			w.cfg.EscrowKey = new([32]byte)
+			w.failOver()
+			w.run(silence + time.Second)
 			w.deliver = nil
 		})
 		if _, err := w.DescribeTable("players"); deletes {

@@ -54,7 +54,7 @@ func (e *Escrow) tooFewToBeNew() bool {
 }
 
 // presumeNew ends the catch-up of an empty catalog that has met no sign of a past.
-// A catalog is empty, to its next controller too, until its keyring has been saved. No other record can say so below level.Escrow.
+// A catalog is empty, to its next controller too, until its keyring has been saved. No other record can say so below level 4.
 func (e *Escrow) presumeNew() {
 	e.out.put(keyringKey, e.contents.keys.record)
 	e.record.PresumedNewFounding = e.founding

@@ -12,7 +12,6 @@ import (
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // Revocations keeps a revoked key from coming back with an old catalog. Every node holds the list of revoked keys, and
@@ -27,7 +26,6 @@ type Revocations struct {
 	date     func() int64
 	nodes    *nodeSet
 	escrow   *Escrow
-	levels   *Levels
 	out      *outbox
 	log      *slog.Logger
 }
@@ -36,9 +34,6 @@ func (r *Revocations) list() *wire.Revocations { return r.keys.record.Revocation
 
 // add takes a key that is being revoked. The first key is never forgotten, since any empty catalog would bring it back.
 func (r *Revocations) add(key *wire.AccessKey) {
-	if r.levels.current < level.Revocations {
-		return
-	}
 	revoked := map[uint64]int64{key.Fingerprint(): r.date()}
 	isFirst := func(k *wire.AccessKey) bool { return k.Id == r.firstKey.Id }
 	if isFirst(key) || !slices.ContainsFunc(r.keys.record.Keys, isFirst) { // it may have been revoked before there was a list
@@ -66,7 +61,7 @@ func (r *Revocations) hear(n *node, theirs *wire.Revocations) {
 	}
 }
 
-// keepAnAdministrator falls back on the key in control's secrets. Below level.Escrow, the keys that were made after an old catalog are lost.
+// keepAnAdministrator falls back on the key in control's secrets. Below level 4, the keys that were made after an old catalog are lost.
 func (r *Revocations) keepAnAdministrator() {
 	switch record := r.keys.record; {
 	case !r.escrow.caughtUp || r.list() == nil || slices.ContainsFunc(record.Keys, (*wire.AccessKey).RulesCluster):

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 func administrator(id string) *wire.AccessKey {
@@ -122,15 +121,13 @@ func TestControlMakesNoChangeForAKeyFromTheMomentThatItIsRevoked(t *testing.T) {
 
 func TestACatalogWithNoAdministratorDoesNotTakeAFirstKeyThatAnEarlierReleaseRevoked(t *testing.T) {
 	w := newWorld(t, 3)
-	newest := w.Levels.current
-	w.Levels.current = level.Revocations - 1
 	if _, err := w.Keys.Create(w.call(), administrator("second")); err != nil {
 		t.Fatal(err)
 	}
 	if err := w.Keys.Revoke(w.call(), "first"); err != nil {
 		t.Fatal(err)
 	}
-	w.Levels.current = newest
+	w.Keys.record.Revocations, w.Keys.Revocations.stale = nil, false // release 0.2 kept no list
 	w.round()
 	w.missing(func() { w.replaceKey("second", "third") })
 	w.run(2 * time.Second)

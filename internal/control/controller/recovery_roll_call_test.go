@@ -38,7 +38,7 @@ func TestNewNodesThatReportFirstDoNotEndTheRollCall(t *testing.T) {
 	w.wantSameTable(was)
 }
 
-// Below level.Escrow the old nodes hold no deposit, which would begin the roll call again.
+// Below level 4 the old nodes hold no deposit, which would begin the roll call again.
 func TestNewNodesThatReportFirstDoNotEndTheRollCallOfAClusterWithNoEscrow(t *testing.T) {
 	w := newWorld(t, 6)
 	was := w.activeTable("players", 1)

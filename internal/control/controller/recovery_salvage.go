@@ -11,7 +11,6 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // salvageLeap puts a salvaged partition's generation above any that its lost disks can have reached unheard. Should one return, it finds itself removed.
@@ -118,7 +117,7 @@ func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 			return fmt.Errorf(`router %s is silent, and may still use the lost nodes: bring it back, or stop it and run "heatsink remove %[1]s"`, address)
 		}
 	}
-	return s.levels.Require(now, level.LostPartitions)
+	return nil
 }
 
 // salvage sends the order. The answer brings the new descriptor into the map.

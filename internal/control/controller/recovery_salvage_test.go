@@ -7,7 +7,6 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // A replica was moving when the other two disks were lost, so both ends of the move are left.
@@ -59,7 +58,6 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 			setDown(true, holders[:2]...)
 			w.run(2 * silence)
 			w.declareLost(holders[:2]...)
-			w.Levels.current = level.LostPartitions
 
 			// salvage runs the command twice at once, and returns where the lower half's orders went.
 			salvage := func(ofOlder, ofNewer *wire.HeldLog) (addresses []string) {

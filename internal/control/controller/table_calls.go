@@ -84,7 +84,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	if err := s.indexes.admit(now, meta.CreatedBy, t, meta, request.Bytes); err != nil {
 		return nil, err
 	}
-	if s.Levels.current == 0 { // or a new cluster's stores would change their format under this table's first requests
+	if s.Levels.current == 0 { // so that a new cluster's first table is made at its level
 		s.Levels.review(now)
 	}
 	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
@@ -99,11 +99,6 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	}
 	if err := s.Backups.mayRestore(request.By, backup); err != nil {
 		return nil, err
-	}
-	if request.AllSettings {
-		if err := s.Levels.Require(now, level.BackupSets); err != nil {
-			return nil, err
-		}
 	}
 	names := formerNamesOf(backup, request.Table, found, s.date())
 	former := names.find(request.Table)
@@ -124,13 +119,8 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 }
 
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
-	if err := cmp.Or(s.cfg.check(meta), requireForTags(now, s.Levels, meta)); err != nil {
+	if err := s.cfg.check(meta); err != nil {
 		return err
-	}
-	if len(meta.Indexes) > 0 {
-		if err := s.Levels.Require(now, level.LocalIndexes); err != nil {
-			return err
-		}
 	}
 	switch t := s.tables.byName[meta.Name]; {
 	case t != nil && !t.vouchedFor():
@@ -171,7 +161,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	}
 	apply(update, meta)
 	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
-	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta), requireForTags(now, s.Levels, meta)); err != nil {
+	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta)); err != nil {
 		return nil, err
 	}
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {

@@ -7,7 +7,6 @@ import (
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // maxRollback is more versions of a directory than a catalog can have lost. Without a bound,
@@ -21,9 +20,7 @@ type directories struct {
 	tables    *tableSet
 	nodes     *nodeSet
 	placement *placement.Cluster
-	levels    *Levels
-	divides   bool // the cluster's level has allowed cells
-	regrouped bool // nodes have changed cells
+	regrouped bool // nodes have changed cells, or this controller is new
 }
 
 func (ds *directories) invalidate(t *table) { ds.stale[t] = struct{}{} }
@@ -39,8 +36,8 @@ func (ds *directories) invalidateWide() {
 
 // flush refreshes every directory that is stale.
 func (ds *directories) flush(now time.Duration) {
-	if (ds.regrouped || !ds.divides) && ds.levels.allows(level.Cells) {
-		ds.divides, ds.regrouped = true, false
+	if ds.regrouped {
+		ds.regrouped = false
 		ds.invalidateWide()
 	}
 	for _, t := range inOrder(maps.Keys(ds.stale)) { // an index's refresh is also its table's, so the order decides their versions
@@ -82,10 +79,8 @@ func (ds *directories) build(t *table, version uint64) *wire.Directory {
 	}
 	slices.Sort(d.Hosts)
 	d.Hosts = slices.Clone(slices.Compact(d.Hosts))
-	if ds.levels.allows(level.Cells) {
-		for _, hosts := range ds.placement.Pools(d.Hosts) {
-			d.Cells = append(d.Cells, &wire.Cell{Hosts: hosts})
-		}
+	for _, hosts := range ds.placement.Pools(d.Hosts) {
+		d.Cells = append(d.Cells, &wire.Cell{Hosts: hosts})
 	}
 	for _, g := range t.Table.GlobalIndexes {
 		d.Feeds = append(d.Feeds, &wire.FeedHosts{Index: g.Table, Hosts: ds.hostsOf(t, g)})

@@ -9,7 +9,7 @@ import (
 
 func TestADirectoryIsSentOnlyWhenItChanges(t *testing.T) {
 	players, m, nodes := placedTable(t)
-	ds := &directories{stale: map[*table]struct{}{}, tables: newTableSet(m.out, newChangelog()), nodes: nodes, placement: m.placement, levels: new(Levels)}
+	ds := &directories{stale: map[*table]struct{}{}, tables: newTableSet(m.out, newChangelog()), nodes: nodes, placement: m.placement}
 	players.Directory = ds.build(players, 1)
 	ds.tables.add(players)
 	expect := func(version uint64, to ...string) {

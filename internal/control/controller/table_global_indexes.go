@@ -29,7 +29,6 @@ type globalIndexes struct {
 	lifecycle   *lifecycle
 	strays      *strays
 	directories *directories
-	levels      *Levels
 	limits      *Limits
 	log         *slog.Logger
 	reconsider  func(*table)

@@ -12,7 +12,6 @@ import (
 
 	"heatsink/internal/data/index"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // The part that global indexes have in CreateTable and UpdateTable. A call makes and changes
@@ -144,11 +143,6 @@ func (gs *globalIndexes) checkName(owner *wire.Table, g *wire.GlobalIndex) error
 // admit is the last check of a table's next description, together with the hidden tables that it calls for.
 // If that passes, it places those of them all that are new.
 func (gs *globalIndexes) admit(now time.Duration, by string, t *table, next *wire.Table, bytes int64) error {
-	if len(next.GlobalIndexes) > 0 {
-		if err := gs.levels.Require(now, level.GlobalIndexes); err != nil {
-			return err
-		}
-	}
 	changes, err := gs.plan(t, next)
 	changes = append(changes, plannedChange{t, next, bytes})
 	if err := cmp.Or(err, gs.limits.allowAll(by, gs.policy, changes)); err != nil {

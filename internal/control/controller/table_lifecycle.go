@@ -14,7 +14,6 @@ import (
 	"heatsink/internal/control/placement"
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // A command is repeated at once the first time, since the first answer often names
@@ -387,7 +386,7 @@ func (l *lifecycle) abandon(now time.Duration, t *table) {
 // finishDeleting replaces the table with a tombstone, and frees its space.
 func (l *lifecycle) finishDeleting(now time.Duration, t *table) {
 	l.earlier.add(now, t.Table.Name, t.recent)
-	l.tables.remove(t, l.directories.levels.current >= level.LostPartitions)
+	l.tables.remove(t)
 	l.leftovers.add(now, t)
 	l.partitions.remove(t)
 	l.settle(t)

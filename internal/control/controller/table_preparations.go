@@ -12,7 +12,6 @@ import (
 	"heatsink/internal/control/placement"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 const (
@@ -38,7 +37,6 @@ type preparations struct {
 	tables    *tableSet
 	lifecycle *lifecycle
 	placement *placement.Cluster
-	levels    *Levels
 	merger    *merger
 	reserve   func(time.Duration, *wire.PartitionBoundary) error
 	take      func(time.Duration, placement.Step)
@@ -87,7 +85,7 @@ func (ps *preparations) apply(now time.Duration, update *wire.TableUpdate, meta 
 		event.FromMs = 0
 	}
 	event.AnnouncedMs, event.By, meta.Preparation = date, update.By, event
-	return ps.levels.Require(now, level.PrepareTable)
+	return nil
 }
 
 // review ends the events that are over, and looks again at the keys of those that have yet to begin.

@@ -166,11 +166,11 @@ func (ts *tableSet) announce(t *table) {
 func (ts *tableSet) holds(t *table) bool { return ts.byID[t.Table.Id] == t }
 
 // remove replaces the table with a tombstone. One that may not record lost outcomes says that the partitions weren't asked, which dropOrder takes alike.
-func (ts *tableSet) remove(t *table, recordsLoss bool) {
+func (ts *tableSet) remove(t *table) {
 	ts.forget(t)
 	ts.entomb(&wire.TableTombstone{
 		Id: t.Table.Id, Name: t.Table.Name, DeletedBy: t.DeletedBy,
-		WritesListed: recordsLoss || !t.outcomesLost, OutcomesLost: recordsLoss && t.outcomesLost,
+		WritesListed: true, OutcomesLost: t.outcomesLost,
 	})
 }
 

@@ -18,7 +18,7 @@ func TestARemovedTableFreesItsNameButNotItsID(t *testing.T) {
 	for i, name := range []string{"b", "c", "a"} {
 		ts.add(bareTable(uint64(i+1), name))
 	}
-	ts.remove(ts.byName["b"], true)
+	ts.remove(ts.byName["b"])
 	ts.add(bareTable(4, "b"))
 	if b, _ := ts.named("b"); b.Table.Id != 4 || !slices.Equal(ts.names, []string{"a", "b", "c"}) {
 		t.Errorf("b is %v, among %v", b.Table, ts.names)
@@ -32,7 +32,7 @@ func TestOnlyTheLatestTombstonesAreKept(t *testing.T) {
 	ts := newTableSet(new(outbox), newChangelog())
 	for id := range uint64(maxTombstones + 5) {
 		ts.add(bareTable(id+1, "t"))
-		ts.remove(ts.byName["t"], true)
+		ts.remove(ts.byName["t"])
 	}
 	records := 0
 	for _, value := range ts.out.take().Records {

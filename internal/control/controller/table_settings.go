@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
@@ -14,7 +13,6 @@ import (
 
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // Tags that mean something to Heatsink.
@@ -125,14 +123,6 @@ func checkTag(key, value string) error {
 		}
 	case strings.HasPrefix(key, ownTagPrefix):
 		return invalid("unknown tag %s: Heatsink's own are %s, %s, %s and %s", key, partitionsTag, reshapeTag, shareReadsTag, combineWritesTag)
-	}
-	return nil
-}
-
-// requireForTags fails if the table has a tag that an earlier release would reject, and that release may still be running.
-func requireForTags(now time.Duration, levels *Levels, t *wire.Table) error {
-	if _, tagged := t.Tags[combineWritesTag]; tagged {
-		return levels.Require(now, level.CombinedWrites)
 	}
 	return nil
 }

@@ -65,7 +65,7 @@ type group struct {
 
 func newWorld(t testing.TB, nodes int) *world { return newWorldWith(t, nodes, new([32]byte)) }
 
-// newWorldWithoutEscrow is a cluster below level.Escrow, whose old catalogs have only partitions and lists of nodes to go by.
+// newWorldWithoutEscrow is a cluster of release 0.3, whose old catalogs have only partitions and lists of nodes to go by.
 func newWorldWithoutEscrow(t testing.TB, nodes int) *world { return newWorldWith(t, nodes, nil) }
 
 func newWorldWith(t testing.TB, nodes int, escrowKey *[32]byte) *world {

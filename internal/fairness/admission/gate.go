@@ -43,8 +43,6 @@ type Config struct {
 	Boot    uint64         // differs from one run of the process, and so of its clock, to the next
 	Hints   *heat.Bulletin // shared by the node's shards
 	Minted  Ledger         // may be nil
-	// PackedRanks reports whether all routers can read ranks that are packed. Nil means that they can.
-	PackedRanks func() bool
 	// Pledge puts one in a partition's log, and calls logged if that takes effect. It is called only from Tick.
 	// Without it, no request is admitted that needs one.
 	Pledge func(table, partition uint64, pledge *wire.Pledge, logged func())

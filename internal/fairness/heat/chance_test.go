@@ -72,8 +72,9 @@ func TestAHandfulOfRequestsAfterAnOutageRanksNoKeyAsMildlyHot(t *testing.T) {
 			s.now += 100 * time.Millisecond
 			s.offer(Offer{Hash: 7})
 		}
-		if hints := s.Rank(s.now, 1, func(uint64) bool { return true }, false); len(hints) != 1 || hints[0].Line != c.line {
-			t.Errorf("%s: %v, want %v", c.name, hints, c.line)
+		r := ranking{scene: s, router: NewShedder(nil)}
+		if r.review(); r.rankOf(1, 7).Line != c.line || r.rankOf(1, 1) != (Rank{}) {
+			t.Errorf("%s: %v and %v, want %v and none", c.name, r.rankOf(1, 7), r.rankOf(1, 1), c.line)
 		}
 	}
 }

@@ -42,41 +42,34 @@ type ranked struct {
 	line        wire.Line
 }
 
-// Rank returns hints for the keys that should give way to others at routers' windows, those that ask most first.
+// Rank returns a hint, or nil, of the keys that should give way to others at routers' windows, those that ask most first.
 // Call it a few times a second while requests wait there, after the keys' own hints. It leaves out those that aren't led here.
-// If the ranks may not be packed, each takes five times the room, so fewer are sent and a suspect's further visits go untold.
 //
 // It needs no flood and no refusal, as Hint does: a key that gives way loses nothing unless a window is short of room.
-func (t *Tracker) Rank(now time.Duration, table uint64, led func(hash uint64) bool, packed bool) []*wire.HeatHint {
+func (t *Tracker) Rank(now time.Duration, table uint64, led func(hash uint64) bool) *wire.HeatHint {
 	var due []*Key
 	for _, k := range t.keys {
 		line := t.line(now, k)
 		news := line > k.ranked.line || now-k.ranked.at >= rankRepeat
-		if packed && line == wire.Line_SUSPECTS {
+		if line == wire.Line_SUSPECTS {
 			news = k.visits.visited > max(k.ranked.visited, now-suspectFor)
 		}
 		if line != wire.Line_ORDINARY && news && now-k.told.at > hintRepeat && led(k.Hash) {
 			due = append(due, k)
 		}
 	}
+	if due == nil {
+		return nil
+	}
 	slices.SortStableFunc(due, func(a, b *Key) int { return cmp.Compare(b.asked, a.asked) })
-	var hints []*wire.HeatHint
-	all, room := &wire.HeatHint{Table: table}, maxRankBytes
-	for ; len(due) > 0 && room > 0; due = due[1:] {
+	all := &wire.HeatHint{Table: table}
+	for ; len(due) > 0 && len(all.Ranks) < maxRankBytes; due = due[1:] {
 		k := due[0]
 		rank := Rank{t.line(now, k), float32(k.asked)}
 		k.ranked = ranked{now, k.visits.visited, rank.Line}
-		if packed {
-			all.Ranks, room = rank.pack(all.Ranks, k.Hash), room-rankBytes
-		} else {
-			hint := &wire.HeatHint{Table: table, Hash: k.Hash, Line: rank.Line, Asked: rank.Asked}
-			hints, room = append(hints, hint), room-hint.SizeVT()
-		}
+		all.Ranks = rank.Pack(all.Ranks, k.Hash)
 	}
-	if len(all.Ranks) > 0 {
-		hints = append(hints, all)
-	}
-	return hints
+	return all
 }
 
 // line is where the key's requests are to wait. Routers may refuse a mildly hot key, and players often get so far by chance.
@@ -97,8 +90,8 @@ func (t *Tracker) line(now time.Duration, k *Key) wire.Line {
 	}
 }
 
-// pack appends a key's rank. What it has asked for is kept in quarters of an octave.
-func (r Rank) pack(to []byte, hash uint64) []byte {
+// Pack appends a key's rank. What it has asked for is kept in quarters of an octave.
+func (r Rank) Pack(to []byte, hash uint64) []byte {
 	asked := byte(min(math.Round(4*math.Log2(max(1, float64(r.Asked)))), math.MaxInt8))
 	return append(binary.LittleEndian.AppendUint32(to, uint32(hash)), asked<<1|byte(r.Line-wire.Line_SUSPECTS))
 }
@@ -119,10 +112,6 @@ type heardRank struct {
 func ranksIn(now time.Duration, h *wire.HeatHint) iter.Seq2[rankKey, heardRank] {
 	unrepeated := now + rankRepeat + hintRepeat
 	return func(yield func(rankKey, heardRank) bool) {
-		if h.Line > wire.Line_ORDINARY {
-			yield(rankKey{h.Table, uint32(h.Hash)}, heardRank{Rank{min(h.Line, wire.Line_MILDLY_HOT), h.Asked}, now, unrepeated})
-			return
-		}
 		for b := h.Ranks; len(b) >= rankBytes; b = b[rankBytes:] {
 			last := b[rankBytes-1]
 			r := heardRank{Rank{wire.Line_SUSPECTS + wire.Line(last&1), float32(math.Exp2(float64(last>>1) / 4))}, now, unrepeated}

@@ -17,8 +17,11 @@ type ranking struct {
 
 func newRanking() *ranking { return &ranking{scene: newScene(), router: NewShedder(nil)} }
 
-func (r *ranking) review(packed bool) {
-	batch := wire.ReplyBatch{Hints: r.Rank(r.now, 1, func(uint64) bool { return true }, packed)}
+func (r *ranking) review() {
+	var batch wire.ReplyBatch
+	if hint := r.Rank(r.now, 1, func(uint64) bool { return true }); hint != nil {
+		batch.Hints = append(batch.Hints, hint)
+	}
 	r.router.Hear(r.now, batch.Hints)
 	r.bytes += batch.SizeVT()
 }
@@ -35,7 +38,7 @@ func TestAtARouterAPlayerMovesUpAndASurgesKeyFallsBack(t *testing.T) {
 		for _, hash := range hashes {
 			r.offer(Offer{Hash: hash})
 		}
-		r.review(true)
+		r.review()
 	}
 	visit(0, player, surging)
 	visit(200*time.Millisecond, player, surging)
@@ -54,26 +57,24 @@ func TestAtARouterAPlayerMovesUpAndASurgesKeyFallsBack(t *testing.T) {
 }
 
 func TestOnePacketRanksHundredsOfKeys(t *testing.T) {
-	for packed, least := range map[bool]int{true: 250, false: 48} {
-		r, ranked := newRanking(), 0
-		for range 6 {
-			r.now += 100 * time.Millisecond
-			for hash := range uint64(1000) {
-				r.offer(Offer{Hash: hash<<40 | hash, Units: 3})
-			}
-		}
-		r.review(packed)
+	r, ranked := newRanking(), 0
+	for range 6 {
+		r.now += 100 * time.Millisecond
 		for hash := range uint64(1000) {
-			if rank := r.rankOf(1, hash<<40|hash); rank.Line == wire.Line_MILDLY_HOT && math.Abs(float64(rank.Asked)-17) < 2 {
-				ranked++
-			}
-			if rank := r.rankOf(2, hash<<40|hash); rank != (Rank{}) {
-				t.Fatalf("another table's key is %v", rank)
-			}
+			r.offer(Offer{Hash: hash<<40 | hash, Units: 3})
 		}
-		if ranked < least || r.bytes > 1450 {
-			t.Errorf("packed %v: %d bytes ranked %d keys", packed, r.bytes, ranked)
+	}
+	r.review()
+	for hash := range uint64(1000) {
+		if rank := r.rankOf(1, hash<<40|hash); rank.Line == wire.Line_MILDLY_HOT && math.Abs(float64(rank.Asked)-17) < 2 {
+			ranked++
 		}
+		if rank := r.rankOf(2, hash<<40|hash); rank != (Rank{}) {
+			t.Fatalf("another table's key is %v", rank)
+		}
+	}
+	if ranked < 250 || r.bytes > 1450 {
+		t.Errorf("%d bytes ranked %d keys", r.bytes, ranked)
 	}
 }
 
@@ -82,7 +83,7 @@ func TestARankOutdatesAHotKeysHintOnlyOnceThatShedsNoMore(t *testing.T) {
 	for after, hot := range map[time.Duration]bool{shedFor / 2: true, shedFor: false} {
 		s, req := NewShedder(nil), &wire.Request{Table: 1, Hash: 7}
 		s.Hear(time.Second, []*wire.HeatHint{{Table: 1, Hash: 7, Heat: 50}})
-		s.Hear(time.Second+after, []*wire.HeatHint{{Table: 1, Ranks: Rank{wire.Line_SUSPECTS, 2}.pack(nil, 7)}})
+		s.Hear(time.Second+after, []*wire.HeatHint{{Table: 1, Ranks: Rank{wire.Line_SUSPECTS, 2}.Pack(nil, 7)}})
 		if rank := s.Stamp(time.Second+after, req); req.Heat > 0 != hot || rank.Line == wire.Line_SUSPECTS == hot {
 			t.Errorf("ranked %v after its hint, it has heat %v and is %v", after, req.Heat, rank)
 		}
@@ -92,7 +93,7 @@ func TestARankOutdatesAHotKeysHintOnlyOnceThatShedsNoMore(t *testing.T) {
 func suspects(first, n uint64) []*wire.HeatHint {
 	hint := &wire.HeatHint{Table: 1}
 	for hash := range n {
-		hint.Ranks = Rank{wire.Line_SUSPECTS, 2}.pack(hint.Ranks, first+hash)
+		hint.Ranks = Rank{wire.Line_SUSPECTS, 2}.Pack(hint.Ranks, first+hash)
 	}
 	return []*wire.HeatHint{hint}
 }

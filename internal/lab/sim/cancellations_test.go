@@ -11,7 +11,6 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // welcome sends a transaction that gives each holding its first gold, on condition that none of them has any.
@@ -137,25 +136,6 @@ func TestAThrottledRetryGetsEveryReason(t *testing.T) {
 			m.wantWelcome("all", holdings, "CANCELLED -"+strings.Repeat(" 1", 21))
 		}
 	})
-}
-
-// Routers hear of a level at different times, so a retry may find a record of either.
-func TestARetryIsKnownAcrossTheUpgradeToWholeOutcomes(t *testing.T) {
-	for _, levels := range [][2]level.Level{{level.Transactions, level.WholeOutcomes}, {level.WholeOutcomes, level.Transactions}} {
-		t.Run(fmt.Sprint(levels), func(t *testing.T) {
-			eachFailure(t, func(m market, token string, holdings []holding, cancelled string) {
-				newcomers := []holding{{"players", "new" + token}, {"pools", "new" + token}}
-				for _, l := range levels {
-					for _, r := range m.w.routers {
-						r.core.Transactions.Gate = level.NewGate(l)
-					}
-					m.wantWelcome(token, holdings, cancelled)
-					m.wantWelcome("new"+token, newcomers, "COMMITTED")
-					m.give(holdings...)
-				}
-			})
-		})
-	}
 }
 
 func TestATokenIsAMismatchOnOtherItemsOfItsTables(t *testing.T) {

@@ -9,24 +9,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
-
-func TestACancellationLastsBeforeTheUpgradeIsFinished(t *testing.T) {
-	if knownbug.Fails(t, "D95", "got CANCELLED 1 1, want CANCELLED 1 -") {
-		return
-	}
-	playMarket(t, 1000, func(m market) {
-		for _, r := range m.w.routers {
-			r.core.Transactions.Gate = level.NewGate(level.Transactions)
-		}
-		holdings := layouts["one in each"]
-		m.give(holdings[0])
-		m.wantWelcome("order", holdings, "CANCELLED 1 -")
-		m.give(holdings[1])
-		m.wantWelcome("order", holdings, "CANCELLED 1 -")
-	})
-}
 
 func TestTransactionsOfLargeItemsOverTheBudgetStillGetMostOfIt(t *testing.T) {
 	if knownbug.Fails(t, "F44", "the budget has room for") {

@@ -197,7 +197,7 @@ func (w *world) survive(play func()) {
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
 	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstBankSeed) && !among(seed, firstProxiedSeed) {
-		w.level = level.NewGate(level.Cells - 1)
+		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
 	ceiling := 120.0

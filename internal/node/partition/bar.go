@@ -29,7 +29,7 @@ func (b bar) encode() []byte {
 
 func decodeBar(result []byte) bar {
 	b := bar{refusal: wire.Refusal(result[8]), untilMs: int64(binary.BigEndian.Uint64(result))}
-	if len(result) > 9 { // release 0.3 neither writes nor reads it
+	if len(result) > 9 { // release 0.3 wrote none
 		b.batchItems = uint32(result[9])
 	}
 	return b

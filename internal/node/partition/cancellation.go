@@ -86,17 +86,12 @@ func (b *Basis) bound(each []*Evaluation) {
 }
 
 // sendBackIfTooLarge takes a step that would commit. Each index may add a copy of each row to its log entry, and a backup the old rows.
-// Below level.WholeOutcomes, no router knows another way to send it, so it fails.
-func (b *Basis) sendBackIfTooLarge(step *wire.Step, each []*Evaluation) {
-	size, undo := 0, 0
+func (b *Basis) sendBackIfTooLarge(each []*Evaluation) {
+	size := 0
 	for _, e := range each {
-		size, undo = size+e.Command.SizeVT(), undo+e.undoBytes
+		size += e.Command.SizeVT() + e.undoBytes
 	}
-	switch {
-	case size+undo <= wire.MaxStepBytes:
-	case len(step.Reasons) == 0 && size > wire.MaxStepBytes:
-		b.recordOnly(each[0], wire.StepResult_FAILED, tooMuchRewritten)
-	default:
+	if size > wire.MaxStepBytes {
 		b.sendBack(each)
 	}
 }

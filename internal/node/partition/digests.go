@@ -11,16 +11,15 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A transaction has two digests. The keyed one covers its encoded keys, and is all that release 0.3 knows. The plain one
+// A transaction has two digests. The keyed one covers its encoded keys, and is all that release 0.3 recorded. The plain one
 // depends on no table's schema, so a router that lacks one of the tables can still tell a retry from another transaction.
 //
-// A record has the keyed one in its usual place, so that 0.3 knows a retry after restoring a backup. If it has plainMark,
-// the plain one follows its result, in the form of a field that 0.3 skips.
+// A record has the keyed one in its usual place. If it has plainMark, the plain one follows its result, in the form of a field.
 const plainMark = 1 << 35
 
 var plainTag = protowire.AppendTag(nil, 60, protowire.Fixed64Type) // which wire.WriteResult reserves
 
-// digestsToRecord returns a plain digest of zero unless the request is a transaction's, at level.WholeOutcomes.
+// digestsToRecord returns a plain digest of zero unless the request is a transaction's.
 func (q request) digestsToRecord(req *wire.Request) (usual, plain uint64) {
 	if req.Step.GetPlainDigest() || len(req.BarResult) > 0 {
 		return cmp.Or(q.otherDigest, q.digest), q.digest

@@ -8,7 +8,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-func TestATransactionsRecordIsKnownByEitherDigestAndToRelease03(t *testing.T) {
+func TestATransactionsRecordIsKnownByEitherDigest(t *testing.T) {
 	const plain, keyed = 1, 2
 	tb, req := newTable(), increment(key).as("token").request()
 	req.Step = &wire.Step{Digest: plain, OtherDigest: keyed, PlainDigest: true}
@@ -24,24 +24,6 @@ func TestATransactionsRecordIsKnownByEitherDigestAndToRelease03(t *testing.T) {
 	_, n := binary.Uvarint(record[8:])
 	expect(t, binary.BigEndian.Uint64(record), keyed)
 	expect(t, describe(Outcome{Body: record[8+n:], Units: 2}), result)
-}
-
-func TestARouterOfRelease03IsNotToldThatACancellationWasReplayed(t *testing.T) {
-	const keyed = 1 // as decide gives it
-	tb, doomed := newTable(), increment(key).when(expr.Exists, "n")
-	tb.decide("token", []write{doomed, increment(keyOf(1, 2))})
-	p := tb.parts[0]
-	basis := BasisOf(p.state, tb.now().UnixMilli())
-	for step, want := range map[*wire.Step]wire.StepResult_Status{
-		{Role: wire.Step_DECIDE, Digest: keyed}:                 wire.StepResult_FAILED,
-		{Role: wire.Step_DECIDE, Digest: keyed, OtherDigest: 2}: wire.StepResult_REPLAYED,
-	} {
-		req := doomed.as("token").request()
-		req.Step = step
-		e := basis.EvaluateOn(p.disk, req, Item{}, unlimited, unlimited)
-		expect(t, e.Replayed, true)
-		expect(t, e.status, want)
-	}
 }
 
 func TestAQuotedStepPaysForItsIndexesOnce(t *testing.T) {

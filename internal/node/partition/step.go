@@ -107,10 +107,6 @@ func (b *Basis) quote(disk store.Reader, req *wire.Request, stored []byte, maxEf
 	return Evaluation{Outcome: quoted, Effort: e.Effort}
 }
 
-// readsReasons reports whether a step's router can tell a replayed cancellation from a commit. One of release 0.3 can't, and it alone sends only a keyed digest.
-// It can meet such a record, since a restore loads those at any level.
-func readsReasons(step *wire.Step) bool { return step.PlainDigest || step.OtherDigest != 0 }
-
 // isQuoted reports whether a step, which may be nil, comes from a router that has asked for quotes. Its units then include those of its indexes.
 func isQuoted(step *wire.Step) bool { return step.GetPlainDigest() && step.Unquoted == 0 }
 
@@ -126,7 +122,7 @@ func (b *Basis) statusOf(disk store.Reader, req *wire.Request, o Outcome, logged
 	switch failed := !step.Reads && hasFailed(o.Body); {
 	case o.Replayed && bytes.Equal(o.Body, mismatch):
 		return wire.StepResult_MISMATCH
-	case o.Replayed && (!failed || wire.ReasonsIn(o.Body) != nil && readsReasons(step)):
+	case o.Replayed && (!failed || wire.ReasonsIn(o.Body) != nil):
 		return wire.StepResult_REPLAYED
 	case (void || step.Role == wire.Step_RECALL) && !o.Replayed:
 		return wire.StepResult_VOID
@@ -161,7 +157,7 @@ func (b *Basis) recallStep(disk store.Reader, req *wire.Request, first Outcome) 
 		return b.stepOutcome(status, first), first.Replayed
 	}
 	// A failure has to be evaluated, for the reasons of the other items or for the attempt's own lock.
-	return b.stepOutcome(status, first), status > wire.StepResult_FAILED || status == wire.StepResult_FAILED && req.Step.Is(wire.Step_REVIEW) && len(req.Step.Others) == 0
+	return b.stepOutcome(status, first), status > wire.StepResult_FAILED
 }
 
 // locking turns a write's command into one that keeps it in a lock. A failure is kept there too, so that all the reasons for a cancellation hold at one moment.
@@ -201,10 +197,6 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 		if reasons := wire.Reasons(req.Step.Reasons); len(reasons) > 0 {
 			e.Command, prepared.Fence, prepared.Change, prepared.Result = prepared, b.Fence, nil, reasons.Record(prepared.Result)
 		}
-		// The lock may not be the one that the router heard of. If that was given up, a late copy of the PREPARE may have made one that holds a write.
-		if req.Step.RecordsFailure && hasFailed(prepared.Result) {
-			e.Command, e.Body, prepared.Fence = prepared, prepared.Result, b.Fence
-		}
 	default:
 		invariant.Hold(req.Step.Role == wire.Step_PREPARE, "no attempt is decided at an item that it has locked")
 		status, o := wire.StepResult_OK, Outcome{Body: prepared.Result, Units: prepared.Units}
@@ -234,9 +226,9 @@ func (b *Basis) Together(requests []*wire.Request, each []*Evaluation) *wire.Wri
 	b.bound(each)
 	b.boundReplays(requests[0].Step, each)
 	if !slices.ContainsFunc(each, (*Evaluation).falls) {
-		b.sendBackIfTooLarge(requests[0].Step, each)
+		b.sendBackIfTooLarge(each)
 	}
-	// Below level.WholeOutcomes, each failure is recorded by itself. But none is once the transaction has an outcome.
+	// No failure is recorded once the transaction has an outcome.
 	overruled := slices.ContainsFunc(each, (*Evaluation).overrules)
 	falls := !b.cancel(requests[0].Step, each...) && slices.ContainsFunc(each, (*Evaluation).falls)
 	var commands []*wire.WriteCommand

@@ -46,9 +46,7 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 	r.saveState(r.host.Batch())
 	r.log.release(r.memoryWanted())
 	r.log.trim(r.state.Applied, r.logWanted())
-	if r.host.Level().Allows(level.Ring) {
-		r.log.cutEarly(r.logDoneWith())
-	}
+	r.log.cutEarly(r.logDoneWith())
 }
 
 // memoryWanted returns the index after which entries must stay in memory.

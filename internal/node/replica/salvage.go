@@ -9,7 +9,6 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // salvageLeap puts terms and replica IDs above any that the lost members can have used without this one.
@@ -76,7 +75,6 @@ func decree(old *Replica, order *wire.Salvage) (*wire.PartitionState, *wire.Repl
 	}
 	desc.Members[0].Replica = old.name.Replica
 	partition.ForgetOutcomes(state, order.DateMs)
-	state.Level = max(state.Level, uint32(level.LostPartitions))
 	record.Term, record.Vote, record.Seal = record.Term+salvageLeap, 0, nil
 	return state, record
 }

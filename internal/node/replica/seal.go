@@ -10,8 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/invariant"
-	"heatsink/internal/sys/level"
 )
 
 // A seal lets a replica count at once after a planned reboot, though a voter is down.
@@ -47,7 +45,6 @@ type heldSeal struct {
 
 // AskForSeal asks the other voters to hold a seal, unless one does. It reports whether an answer is worth waiting for.
 func AskForSeal(r *Replica) (asked bool) {
-	invariant.Hold(r.host.Level().Allows(level.Seals), "no seal is asked of an earlier release")
 	if !r.Recovered() || r.steadyWith(r.seals.offered.GetHolder(), r.state.GetApplied()) {
 		return false
 	}

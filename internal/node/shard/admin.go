@@ -134,7 +134,7 @@ func (c adminCall) onLeader(now time.Duration) {
 		credit := &wire.CreditCommand{Generation: desc.Generation, SplitCredit: kind.SetSplitCredit}
 		c.log(g, &wire.Command{Kind: &wire.Command_Credit{Credit: credit}})
 	case *wire.AdminOp_ReleaseCut:
-		c.log(g, cutCommand(g.s.cfg.Level, kind.ReleaseCut.At(wire.Cut_RELEASED)))
+		c.log(g, cutCommand(kind.ReleaseCut.At(wire.Cut_RELEASED)))
 	case *wire.AdminOp_Split:
 		if c.op.Hash == desc.First {
 			c.conclude(nil)

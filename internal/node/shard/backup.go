@@ -24,7 +24,7 @@ func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.R
 	g := s.tables.holder(table, hashes.First)
 	cmd := new(wire.Command)
 	if cut != nil {
-		cmd = cutCommand(s.cfg.Level, cut.At(wire.Cut_MADE))
+		cmd = cutCommand(cut.At(wire.Cut_MADE))
 	}
 	logCommand(g, cmd, func(err error) {
 		if err != nil {

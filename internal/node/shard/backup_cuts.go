@@ -6,7 +6,6 @@ import (
 
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // A cutter moves a leader's partition on to the cuts that its writes call for, one at a time. See partition/cuts.go.
@@ -52,9 +51,7 @@ func (k *cutter) obstacle(req *wire.Request) []byte {
 	return partition.Place(req.Table, req.Hash, req.Key)
 }
 
-// cutCommand also raises the node's level, since a cut may be the first that it hears of that.
-func cutCommand(gate *level.Gate, cut *wire.Cut) *wire.Command {
-	must(gate.Raise(level.BackupCuts))
+func cutCommand(cut *wire.Cut) *wire.Command {
 	return &wire.Command{Kind: &wire.Command_Cut{Cut: cut}}
 }
 
@@ -96,7 +93,7 @@ func (k *cutter) review() {
 		k.logging = false
 		k.l.reroute(k.take())
 	}
-	k.logging = k.l.command(cutCommand(k.l.s.host.Level(), k.wanted), resume)
+	k.logging = k.l.command(cutCommand(k.wanted), resume)
 	if !k.logging {
 		resume(false)
 	}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // Two partitions' leaders may have no link, though each has its majority. A follower of the one that is asked
@@ -13,7 +12,7 @@ func (h *host) sendVia(via, address string, m *wire.PeerMessage) {
 	switch self := h.Self().Address; {
 	case via == "":
 		h.Send(address, m)
-	case via != self && via != address && address != self && h.Level().Allows(level.Detours):
+	case via != self && via != address && address != self:
 		m.Detour = &wire.Detour{From: self, To: address}
 		h.Send(via, m)
 	}
@@ -24,7 +23,6 @@ func (h *host) passOn(from string, m *wire.PeerMessage) (origin string, passed b
 	if m.Detour == nil {
 		return from, false
 	}
-	must(h.Level().Raise(level.Detours)) // this may be the first that the node hears of it
 	if m.Detour.To != h.Self().Address {
 		h.Send(m.Detour.To, m)
 		return "", true

@@ -10,7 +10,6 @@ import (
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // A watchedEngine notes what it is asked to free.
@@ -70,10 +69,7 @@ func TestAFullDiskCutsAnIdleLog(t *testing.T) {
 		"from an earlier run": {[]string{"b"}, wire.Fullness_FULL, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			st, writes := newStage(t, "a", "b", "c"), 300
-			for _, a := range st.actors {
-				a.shard.cfg.Level = level.NewGate(level.Ring - 1) // or the logs would be cut before the disk is full
-			}
+			st, writes := newStage(t, "a", "b", "c"), 200 // more than are kept to spare, and too small for an early cut
 			if c.restart {
 				writes = 10 // too few to be cut for their number
 			}

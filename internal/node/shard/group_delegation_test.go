@@ -6,7 +6,6 @@ import (
 
 	"heatsink/internal/node/background"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // newDelegatingStage has a leader, a, that may send snapshots only slowly, and one write.
@@ -26,10 +25,9 @@ func TestASnapshotIsSentByTheReplicaThatCanSendItFaster(t *testing.T) {
 		prepare   func(*stage)
 		delegated uint64
 	}{
-		"the follower is faster":        {func(*stage) {}, 1},
-		"it is as slow":                 {func(st *stage) { st.limitSnapshots("b") }, 0},
-		"it is stopping":                {func(st *stage) { st.tell(Conditions{Stopping: true}, "b") }, 0},
-		"it may be of an older release": {func(st *stage) { st.actors["a"].shard.cfg.Level = level.NewGate(level.DelegatedSnapshots - 1) }, 0},
+		"the follower is faster": {func(*stage) {}, 1},
+		"it is as slow":          {func(st *stage) { st.limitSnapshots("b") }, 0},
+		"it is stopping":         {func(st *stage) { st.tell(Conditions{Stopping: true}, "b") }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			st := newDelegatingStage(t)

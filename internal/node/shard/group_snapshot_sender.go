@@ -7,7 +7,6 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // maxSnapshotsOut bounds the frozen views that one shard keeps open: each pins files and memory. It may delegate as many more.
@@ -107,7 +106,7 @@ func (q *snapshotSender) sent(snap *Snapshot, err error) {
 // delegate reports whether it has asked a follower to send the snapshot.
 func (q *snapshotSender) delegate(w wantedSnapshot) bool {
 	rate, lowered := q.rate()
-	if !lowered || w.delegated || w.group.retired || len(q.delegated) >= maxSnapshotsOut || !q.s.cfg.Level.Allows(level.DelegatedSnapshots) {
+	if !lowered || w.delegated || w.group.retired || len(q.delegated) >= maxSnapshotsOut {
 		return false
 	}
 	d := replica.Delegate(w.group.replica.AsLeader(), w.follower, &wire.Delegation{Id: q.lastID + 1, Rate: rate}, w.group.table.directory)

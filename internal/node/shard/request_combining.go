@@ -8,7 +8,6 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // leastShare is the part of its price that a write which joins a crowd pays the ceiling on admission, as a rule.
@@ -41,7 +40,7 @@ type crowds []*crowd
 func combines(g *group, c *call) bool {
 	req := c.req
 	wanted := req.Kind == wire.Request_WRITE && (g.replica.State().Settings.CombineWrites || req.Announced)
-	return wanted && g.s.cfg.Level.Allows(level.CombinedWrites) && (req.PaysFirst() || req.Step != nil && c.inThrong() || admission.Crowded(g.s.now, g.table.admission, req.Hash))
+	return wanted && (req.PaysFirst() || req.Step != nil && c.inThrong() || admission.Crowded(g.s.now, g.table.admission, req.Hash))
 }
 
 // price says how much of the ceiling's part a call defers. A write that has no company may stay alone, and defers nothing.

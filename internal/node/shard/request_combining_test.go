@@ -9,7 +9,6 @@ import (
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 const crowdCeiling = 500
@@ -148,18 +147,15 @@ func TestAKeyThatIsNotHotNeverWaitsForACrowd(t *testing.T) {
 	}
 }
 
-func TestAnAnnouncedKeysWritesAreCombinedOnceTheLevelAllows(t *testing.T) {
+func TestAnAnnouncedKeysWritesAreCombined(t *testing.T) {
 	t.Parallel()
-	for _, at := range []level.Level{level.PrepareTable, level.CombinedWrites} {
-		st := combining(t, func(s *wire.Settings) {
-			s.CombineWrites, s.Preparation = false, &wire.Preparation{Hashes: []uint64{1}, UntilMs: 1e6}
-		})
-		st.actors["a"].shard.cfg.Level = level.NewGate(at)
-		writes := st.flood(time.Second, 5, func() *wire.Request { return st.increment(1) })
-		st.run(time.Second)
-		if all := writes.served() == len(writes); all != (at == level.CombinedWrites) {
-			t.Errorf("at level %d, %d of %d were served", at, writes.served(), len(writes))
-		}
+	st := combining(t, func(s *wire.Settings) {
+		s.CombineWrites, s.Preparation = false, &wire.Preparation{Hashes: []uint64{1}, UntilMs: 1e6}
+	})
+	writes := st.flood(time.Second, 5, func() *wire.Request { return st.increment(1) })
+	st.run(time.Second)
+	if writes.served() != len(writes) {
+		t.Errorf("%d of %d were served", writes.served(), len(writes))
 	}
 }
 

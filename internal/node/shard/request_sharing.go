@@ -8,7 +8,6 @@ import (
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // Routers send for a shared item this many times between two of the leader's reads.
@@ -39,7 +38,7 @@ func shares(settings *wire.Settings, req *wire.Request) bool {
 // That gains nothing unless the budget is above the ceiling.
 func (h *sharing) tagWouldHelp(req *wire.Request) bool {
 	g := h.s.tables.holder(req.Table, req.Hash)
-	if g == nil || req.Announced || !h.s.host.cfg.Level.Allows(level.CombinedWrites) {
+	if g == nil || req.Announced {
 		return false
 	}
 	settings := g.replica.State().Settings

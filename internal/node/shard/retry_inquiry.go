@@ -7,7 +7,6 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // An inquiryJob tells a router which of the writes that it is about to refuse have taken effect, or may yet.
@@ -129,11 +128,8 @@ func (j *inquiryJob) prove(w *witness) {
 		}
 		j.conclude()
 	}
-	if j.awaited++; j.s.host.Level().Allows(level.LoggedDenials) {
-		w.denials = w.lead.denials.join(w.lead, j.call.req.Hurried, done)
-	} else {
-		w.lead.proofs.ask(w.lead, func(proved bool) { done(unseenIf(proved)) })
-	}
+	j.awaited++
+	w.denials = w.lead.denials.join(w.lead, j.call.req.Hurried, done)
 }
 
 // conclude replies once nothing more is awaited.

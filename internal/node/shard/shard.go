@@ -155,7 +155,6 @@ func Open(now time.Duration, cfg Config) *Shard {
 	keeper := gatekeeper{s.server}
 	s.server.gate = admission.New(admission.Config{
 		Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted, Pledge: keeper.pledge,
-		PackedRanks: func() bool { return cfg.Level.Allows(level.PackedRanks) },
 	}, keeper)
 	s.tables = &tableSet{host: s.host, gate: s.server.gate, byID: map[uint64]*table{}}
 	s.server.tables, s.server.sharing.s = s.tables, s.server

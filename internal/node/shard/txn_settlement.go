@@ -3,7 +3,6 @@ package shard
 import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 func sendSettlement(s *server, address string, table uint64, m *wire.Settlement) {
@@ -12,10 +11,6 @@ func sendSettlement(s *server, address string, table uint64, m *wire.Settlement)
 
 // takeSettlement takes another leader's question or answer about a transaction (txn_settler.go).
 func takeSettlement(s *server, from string, m *wire.Settlement) {
-	must(s.host.Level().Raise(level.Transactions)) // this may be the first that the node hears of it, and answering takes a new kind of command
-	if len(m.Reasons) > 0 {
-		must(s.host.Level().Raise(level.WholeOutcomes))
-	}
 	if m.Kind == wire.Settlement_ASK_OUTCOME || m.Kind == wire.Settlement_ASK_RELEASED {
 		asked{s, from, m}.answer(false)
 	} else if g := s.tables.holder(m.Asker.Table, m.Asker.Hash); g.leads() && g.lead.admitting {

@@ -22,6 +22,6 @@ func TestTheStepThatRecordsAFailureCommitsNoWrite(t *testing.T) {
 	finish(&wire.Step{Role: wire.Step_ABORT, Attempt: 7})
 	st.do(st.increment(1))
 	st.do(prepare.CloneVT())
-	finish(&wire.Step{Role: wire.Step_ABORT, Attempt: 7, RecordsFailure: true}) // as attempt.cancel sends it
+	finish(&wire.Step{Role: wire.Step_ABORT, Attempt: 7, Reasons: wire.Reasons{byte(wire.WriteResult_CONDITION_FAILED)}})
 	st.wantCount(1, 1)
 }

@@ -11,7 +11,7 @@ import (
 // Gate returns the one in its Options.
 func (d *Dispatcher) Gate() *level.Gate { return d.gate }
 
-// Transact is routing.Coordinator.Run, and answers as Table.Send does. It needs level.Transactions.
+// Transact is routing.Coordinator.Run, and answers as Table.Send does.
 func (d *Dispatcher) Transact(tables []*Table, requests []*wire.Request, digest uint64, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
 	states := make([]*routing.Table, len(tables))
 	for i, t := range tables {

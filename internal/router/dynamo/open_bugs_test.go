@@ -38,15 +38,3 @@ func TestBotosPaginatorRepeatsNoItemThoughOneIsAddedBeforeIt(t *testing.T) {
 		d.call("PutItem", `{'TableName':'bags','Item':{'pk':{'S':'p0'},'sk':{'N':'-1'}}}`).is(`{}`)
 	}), want)
 }
-
-func TestAUsedTokenIsAMismatchBeforeTheUpgradeIsFinished(t *testing.T) {
-	if knownbug.Fails(t, "H88", "got 500 .* another result") {
-		return
-	}
-	d := openDoor(t)
-	d.with(func() { d.keyedDigests = true })
-	d.call("PutItem", putAnn).is(`{}`)
-	d.call("TransactWriteItems", firstPurchase).is(`{}`)
-	d.call("TransactWriteItems", `{'ClientRequestToken':'first','TransactItems':[{'Delete':{'TableName':'bags','Key':{}}},`+takeGold+`]}`).
-		fails(400, "IdempotentParameterMismatchException", "")
-}

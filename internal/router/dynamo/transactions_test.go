@@ -138,8 +138,6 @@ func TestABadTransactionIsNeverSent(t *testing.T) {
 	}
 	d.call("TransactGetItems", actions(`{}`)).fails(400, invalid, "must not be null")
 	d.call("TransactGetItems", actions(`{'Get':`+getAnn+`}`, `{'Get':`+getAnn+`}`)).fails(400, invalid, "multiple operations on one item")
-	d.with(func() { d.upgrading = true })
-	d.call("TransactWriteItems", `{`+purchase+`}`).fails(400, invalid, "heatsink upgrade --finish")
 }
 
 func TestATransactionReadsAtMost4MB(t *testing.T) {

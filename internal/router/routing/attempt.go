@@ -175,7 +175,7 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 	if result.GetSlow() {
 		a.renewLater(p)
 	}
-	goesOn := a.stopped == nil && (a.status == wire.StepResult_OK || a.status == wire.StepResult_FAILED && !a.whole)
+	goesOn := a.stopped == nil && a.status == wire.StepResult_OK
 	if !goesOn { // at once, since another of the wave may be waiting out a failover
 		a.abort()
 	}
@@ -220,12 +220,12 @@ func (a *attempt) giveUp() {
 // decide sends the last step. If the transaction only reads, that step only looks at its items while the others are locked.
 func (a *attempt) decide() {
 	anchor, role := a.deciders[0], wire.Step_DECIDE
-	if !a.writes || !a.whole && (a.status == wire.StepResult_FAILED || a.failing != nil) {
+	if !a.writes {
 		role = wire.Step_REVIEW
 	}
 	step := a.step(role, a.inTurn(a.deciders))
 	step.Insists = !a.writes || slices.ContainsFunc(a.deciders, func(p *part) bool { return p.sentBack })
-	if a.writes && a.whole {
+	if a.writes {
 		a.addReasons(step)
 	}
 	for _, p := range a.deciders[1:] {
@@ -272,9 +272,6 @@ func (a *attempt) decided(decisive bool, reply *wire.Reply, doubted bool) {
 	switch {
 	case decisive && (status == wire.StepResult_OK || status == wire.StepResult_DECIDED):
 		a.carryOut()
-	case !a.whole && a.failing != nil && a.stopped == nil && a.status <= wire.StepResult_FAILED:
-		a.recordFailures()
-		return
 	case !decisive || !doubted || status == wire.StepResult_VOID:
 		a.abort()
 	default: // what stops the lost try is a record or a date, and neither lasts for ever. The locks' leaders will make the attempt void

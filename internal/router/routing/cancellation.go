@@ -29,10 +29,7 @@ func (t *transaction) hear(result *wire.StepResult) {
 
 // recall returns a request for what an item has on record under the transaction's ID. No limit refuses it, if there is a record.
 func (t *transaction) recall(p *part) *wire.Request {
-	step := &wire.Step{Role: wire.Step_REVIEW, Attempt: t.r.random.Uint64(), Digest: t.digest, OtherDigest: t.otherDigest}
-	if t.whole || t.reasons != nil {
-		step.Role, step.PatienceMs = wire.Step_RECALL, uint32(turnPatience.Milliseconds())
-	}
+	step := &wire.Step{Role: wire.Step_RECALL, Attempt: t.r.random.Uint64(), Digest: t.digest, OtherDigest: t.otherDigest, PatienceMs: uint32(turnPatience.Milliseconds())}
 	req := t.request(p, wire.Request_WRITE, step)
 	req.Retry = true
 	return req

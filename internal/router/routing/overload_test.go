@@ -621,9 +621,9 @@ func TestTheKeysThatAskMostPayForAFullWindow(t *testing.T) {
 	b := newBench(500)
 	table := b.table(1)
 	b.hints = []*wire.HeatHint{
-		{Table: 1, Hash: player, Line: wire.Line_SUSPECTS, Asked: 3},
-		{Table: 1, Hash: modest, Line: wire.Line_MILDLY_HOT, Asked: 50},
-		{Table: 1, Hash: greedy, Line: wire.Line_MILDLY_HOT, Asked: 5000},
+		{Table: 1, Ranks: heat.Rank{Line: wire.Line_SUSPECTS, Asked: 3}.Pack(nil, player)},
+		{Table: 1, Ranks: heat.Rank{Line: wire.Line_MILDLY_HOT, Asked: 50}.Pack(nil, modest)},
+		{Table: 1, Ranks: heat.Rank{Line: wire.Line_MILDLY_HOT, Asked: 5000}.Pack(nil, greedy)},
 	}
 	b.run(6*time.Second, b.offer(table, 0, 5000, new(tally))) // so the ordinary line has stood, and must not be held against them
 	var spared, most tally

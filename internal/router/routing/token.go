@@ -20,7 +20,7 @@ type claim struct {
 func (c *claim) begin(t *transaction) {
 	given := t.parts[0].req
 	contested := func(p *part) bool { return t.heat(p) > 0 || t.short(p) }
-	if !t.whole || !wire.AttemptOf(given).HasToken() || slices.ContainsFunc(t.parts, contested) {
+	if !wire.AttemptOf(given).HasToken() || slices.ContainsFunc(t.parts, contested) {
 		return
 	}
 	for parts := t.parts; len(parts) > 0; parts = parts[inFirstTable(parts):] {

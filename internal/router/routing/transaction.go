@@ -8,7 +8,6 @@ import (
 
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
-	"heatsink/internal/sys/level"
 )
 
 // A Coordinator takes transactions through their steps. Nothing that it holds is needed to finish one: see journal/transactions.md.
@@ -21,8 +20,6 @@ import (
 //	release.go       its end, after the client has been answered
 //	snapshot.go      reads, which first try without locks
 type Coordinator struct {
-	Gate *level.Gate // nil for the newest level
-
 	r       *Router
 	ended   []endedStep // whose transactions go on when the present event ends
 	crowds  crowds
@@ -47,10 +44,9 @@ type transaction struct {
 	answer   func(*wire.Reply) // nil once it has been called
 	attempts int
 	claim    claim
-	mayQuote bool // it has yet to ask for its items' true prices, and its leaders would understand
+	mayQuote bool // it has yet to ask for its items' true prices
 	tooLarge bool // for one step to hold a partition's items
 
-	whole               bool         // the cluster is at level.WholeOutcomes
 	digest, otherDigest uint64       // see wire.Step
 	reasons             wire.Reasons // once it is known to have been cancelled
 
@@ -86,7 +82,7 @@ type part struct {
 //
 //	DONE               the body is a wire.TransactionResult
 //	REFUSED, NO_TABLE  no effect; the reply's Part says which request met that
-//	UNKNOWN            only for writes, and only after a fault
+//	UNKNOWN            only for writes, and only after a fault, or for the retry of a cancellation that was recorded at level 3
 //
 // A transaction that MayRepeat is refused as over a limit only once no earlier attempt can have committed, or ever will.
 // So the caller must not shed that one: it is shed here.
@@ -112,11 +108,7 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 		t.parts[i].follows = keyOf(t.parts[i]) == keyOf(t.parts[i-visitingItems])
 	}
 	addUpPrices(t.parts)
-	t.whole, t.digest, t.otherDigest = co.Gate.Allows(level.WholeOutcomes), digest, keyedDigest(t.parts)
-	t.mayQuote = co.Gate.Allows(level.Quotes)
-	if !t.whole {
-		t.digest, t.otherDigest = t.otherDigest, t.digest
-	}
+	t.digest, t.otherDigest, t.mayQuote = digest, keyedDigest(t.parts), true
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
 	} else {
@@ -158,7 +150,7 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()), UnreadMs: given.UnreadMs, Attempt: given.Attempt, SdkTry: given.SdkTry,
 	}
 	if step != nil && step.Role != wire.Step_PAY {
-		step.PlainDigest = t.whole && step.Digest != 0
+		step.PlainDigest = step.Digest != 0
 		req.Noticed, p.visited = p.visited, true
 		if t.mayQuote {
 			step.Unquoted = uint32(len(t.parts))
@@ -180,7 +172,7 @@ func (p *part) leastPrice() uint32 { return max(p.quote, wire.TransactionPrice*m
 func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, then func(*wire.Reply)) *call {
 	c := newCall(t.r, p.table, req, deadline, t.gone, nil)
 	c.weight, c.step, c.answer = 0, true, func(reply *wire.Reply) {
-		t.doubted = t.doubted || t.writes && c.outcome.inDoubt() && t.mayRecord(req.Step, reply)
+		t.doubted = t.doubted || t.writes && c.outcome.inDoubt() && mayRecord(req.Step, reply)
 		if reply.ShortOfTokens || reply.Refusal == wire.Refusal_TABLE_BUDGET {
 			p.table.shortUntil = t.r.now + crowdLife
 		}
@@ -247,10 +239,8 @@ func (t *transaction) conclude(status wire.StepResult_Status) {
 		t.end(t.done(wire.TransactionResult_MISMATCH, false))
 	case t.reasons != nil:
 		t.cancelled(status == wire.StepResult_DECIDED)
-	case status == wire.StepResult_FAILED && t.whole:
-		t.gatherFailures()
-	case status == wire.StepResult_FAILED:
-		t.end(t.done(wire.TransactionResult_CANCELLED, false))
+	case status == wire.StepResult_FAILED: // a record from level 3, which lacks the other items' reasons
+		t.end(unanswered)
 	case status == wire.StepResult_REJECTED:
 		t.end(t.done(wire.TransactionResult_TOO_LATE, false))
 	case status == wire.StepResult_MISMATCH:

@@ -212,11 +212,8 @@ type HeatHint struct {
 	Items      []uint64 `protobuf:"fixed64,140,rep,packed,name=items,proto3" json:"items,omitempty"` // if there are any, the shares are of these items' requests, and no others are refused
 	// Zero unless the key is hot. Routers repeat it in their requests, which is how it reaches a new leader.
 	Heat float32 `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`
-	// A hint may instead say only where the key's requests wait for a router's window,
-	// and how many units it has lately asked for, by which it ranks there.
-	Line  Line    `protobuf:"varint,7,opt,name=line,proto3,enum=heatsink.v1.Line" json:"line,omitempty"`
-	Asked float32 `protobuf:"fixed32,8,opt,name=asked,proto3" json:"asked,omitempty"`
-	// Or it says that of many keys of the table, in five bytes each: see package heat.
+	// A hint may instead say only where the requests of many keys wait for a router's window, and how many units
+	// each has lately asked for, by which it ranks there. That takes five bytes a key: see package heat.
 	Ranks         []byte `protobuf:"bytes,450,opt,name=ranks,proto3" json:"ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -290,20 +287,6 @@ func (x *HeatHint) GetItems() []uint64 {
 func (x *HeatHint) GetHeat() float32 {
 	if x != nil {
 		return x.Heat
-	}
-	return 0
-}
-
-func (x *HeatHint) GetLine() Line {
-	if x != nil {
-		return x.Line
-	}
-	return Line_ORDINARY
-}
-
-func (x *HeatHint) GetAsked() float32 {
-	if x != nil {
-		return x.Asked
 	}
 	return 0
 }
@@ -765,7 +748,7 @@ var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\vheatsink.v1\"\xf9\x01\n" +
+	"\x0fadmission.proto\x12\vheatsink.v1\"\xbc\x01\n" +
 	"\bHeatHint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1d\n" +
@@ -774,10 +757,8 @@ const file_admission_proto_rawDesc = "" +
 	"\vshed_writes\x18\x04 \x01(\x02R\n" +
 	"shedWrites\x12\x15\n" +
 	"\x05items\x18\x8c\x01 \x03(\x06R\x05items\x12\x12\n" +
-	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12%\n" +
-	"\x04line\x18\a \x01(\x0e2\x11.heatsink.v1.LineR\x04line\x12\x14\n" +
-	"\x05asked\x18\b \x01(\x02R\x05asked\x12\x15\n" +
-	"\x05ranks\x18\xc2\x03 \x01(\fR\x05ranksJ\x04\b\x06\x10\a\"P\n" +
+	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x15\n" +
+	"\x05ranks\x18\xc2\x03 \x01(\fR\x05ranksJ\x04\b\x06\x10\t\"P\n" +
 	"\bBaseline\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
 	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +
@@ -876,15 +857,14 @@ var file_admission_proto_goTypes = []any{
 	(*AdmissionMessage)(nil),   // 6: heatsink.v1.AdmissionMessage
 }
 var file_admission_proto_depIdxs = []int32{
-	1, // 0: heatsink.v1.HeatHint.line:type_name -> heatsink.v1.Line
-	2, // 1: heatsink.v1.AdmissionMessage.kind:type_name -> heatsink.v1.AdmissionMessage.Kind
-	4, // 2: heatsink.v1.AdmissionMessage.baselines:type_name -> heatsink.v1.Baseline
-	5, // 3: heatsink.v1.AdmissionMessage.savings:type_name -> heatsink.v1.Savings
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: heatsink.v1.AdmissionMessage.kind:type_name -> heatsink.v1.AdmissionMessage.Kind
+	4, // 1: heatsink.v1.AdmissionMessage.baselines:type_name -> heatsink.v1.Baseline
+	5, // 2: heatsink.v1.AdmissionMessage.savings:type_name -> heatsink.v1.Savings
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }

@@ -31,8 +31,6 @@ func (m *HeatHint) CloneVT() *HeatHint {
 	r.ShedReads = m.ShedReads
 	r.ShedWrites = m.ShedWrites
 	r.Heat = m.Heat
-	r.Line = m.Line
-	r.Asked = m.Asked
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -184,12 +182,6 @@ func (this *HeatHint) EqualVT(that *HeatHint) bool {
 		return false
 	}
 	if this.Heat != that.Heat {
-		return false
-	}
-	if this.Line != that.Line {
-		return false
-	}
-	if this.Asked != that.Asked {
 		return false
 	}
 	if len(this.Items) != len(that.Items) {
@@ -472,17 +464,6 @@ func (m *HeatHint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.Asked != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Asked))))
-		i--
-		dAtA[i] = 0x45
-	}
-	if m.Line != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Line))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.Heat != 0 {
 		i -= 4
@@ -967,12 +948,6 @@ func (m *HeatHint) SizeVT() (n int) {
 	if m.Heat != 0 {
 		n += 5
 	}
-	if m.Line != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Line))
-	}
-	if m.Asked != 0 {
-		n += 5
-	}
 	if len(m.Items) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Items)*8)) + len(m.Items)*8
 	}
@@ -1223,36 +1198,6 @@ func (m *HeatHint) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Heat = float32(math.Float32frombits(v))
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Line", wireType)
-			}
-			m.Line = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Line |= Line(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Asked = float32(math.Float32frombits(v))
 		case 140:
 			if wireType == 1 {
 				var v uint64

@@ -81,7 +81,7 @@ const (
 	// Of a WRITE, whose reply is a StepResult:
 	Step_PREPARE Step_Role = 0  // evaluates the write, and keeps its effect in a lock on the item
 	Step_DECIDE  Step_Role = 1  // makes the writes, and so commits the attempt, unless one of them fails or a prepared one has
-	Step_REVIEW  Step_Role = 2  // evaluates them like a DECIDE, but changes no item
+	Step_REVIEW  Step_Role = 2  // in place of a DECIDE, if the transaction only reads
 	Step_RECALL  Step_Role = 60 // only asks for the item's record, once it has no lock. The answer is VOID if there is none
 	Step_QUOTE   Step_Role = 61 // only asks what the write would cost now, or the read. It pays the ceiling one unit
 	// Of a WRITE that has no body, ID or price:
@@ -157,7 +157,7 @@ type StepResult_Status int32
 
 const (
 	StepResult_OK       StepResult_Status = 0
-	StepResult_FAILED   StepResult_Status = 1 // some part says why. That alone is on record, as below level 4, so no attempt under this ID will commit
+	StepResult_FAILED   StepResult_Status = 1 // some part says why. Unless that is in a lock, it is a record from level 3, which lacks the other items' reasons
 	StepResult_VOID     StepResult_Status = 2 // this attempt will never commit, but another may
 	StepResult_REJECTED StepResult_Status = 3 // some part says why its ID or its date can't be used
 	StepResult_MISMATCH StepResult_Status = 4
@@ -299,17 +299,16 @@ type Step struct {
 	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
 	Follows bool `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Its table is short of tokens, and has admitted another item of its transaction. To refuse this one would waste that.
-	Begun          bool   `protobuf:"varint,500,opt,name=begun,proto3" json:"begun,omitempty"`
-	TablePrice     uint32 `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"`             // the least that the transaction has yet to pay this table, if it has several items there
-	WholePrice     uint32 `protobuf:"varint,603,opt,name=whole_price,json=wholePrice,proto3" json:"whole_price,omitempty"`            // of a PREPARE: the least that all the transaction's items cost
-	Unquoted       uint32 `protobuf:"varint,604,opt,name=unquoted,proto3" json:"unquoted,omitempty"`                                  // how many items the transaction has, if its router would ask for quotes. One that proves dear is then refused with pay_first
-	Refunds        bool   `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                                     // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
-	RecordsFailure bool   `protobuf:"varint,15,opt,name=records_failure,json=recordsFailure,proto3" json:"records_failure,omitempty"` // of an ABORT, below level 4: if the lock holds a failure, that goes on record, and is the body of the reply
+	Begun      bool   `protobuf:"varint,500,opt,name=begun,proto3" json:"begun,omitempty"`
+	TablePrice uint32 `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"`  // the least that the transaction has yet to pay this table, if it has several items there
+	WholePrice uint32 `protobuf:"varint,603,opt,name=whole_price,json=wholePrice,proto3" json:"whole_price,omitempty"` // of a PREPARE: the least that all the transaction's items cost
+	Unquoted   uint32 `protobuf:"varint,604,opt,name=unquoted,proto3" json:"unquoted,omitempty"`                       // how many items the transaction has, if its router would ask for quotes. One that proves dear is then refused with pay_first
+	Refunds    bool   `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                          // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
 	// Of a DECIDE: the Reasons of the prepared items, and zeros for the rest. If any item fails, the step is the transaction's cancellation.
 	// Of an ABORT: those for which the attempt has cancelled it. They go on record.
 	Reasons       []byte       `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"`
 	Positions     []byte       `protobuf:"bytes,601,opt,name=positions,proto3" json:"positions,omitempty"`                          // of a DECIDE: where its own item, and each of the others, is among the reasons
-	OtherDigest   uint64       `protobuf:"fixed64,602,opt,name=other_digest,json=otherDigest,proto3" json:"other_digest,omitempty"` // a record with this one is the transaction's too: it was made at another level of the cluster
+	OtherDigest   uint64       `protobuf:"fixed64,602,opt,name=other_digest,json=otherDigest,proto3" json:"other_digest,omitempty"` // a record with this one is the transaction's too: it was made at level 3
 	Anchor        *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`                                  // of a PREPARE: where the attempt will be decided
 	Locked        []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                                  // of a DECIDE: where it has been prepared
 	Others        []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                                 // of a DECIDE or a REVIEW
@@ -443,13 +442,6 @@ func (x *Step) GetUnquoted() uint32 {
 func (x *Step) GetRefunds() bool {
 	if x != nil {
 		return x.Refunds
-	}
-	return false
-}
-
-func (x *Step) GetRecordsFailure() bool {
-	if x != nil {
-		return x.RecordsFailure
 	}
 	return false
 }
@@ -1118,7 +1110,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\x93\b\n" +
+	"\bTOO_LATE\x10\x03\"\xf0\a\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -1136,8 +1128,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\vwhole_price\x18\xdb\x04 \x01(\rR\n" +
 	"wholePrice\x12\x1b\n" +
 	"\bunquoted\x18\xdc\x04 \x01(\rR\bunquoted\x12\x18\n" +
-	"\arefunds\x18\x0e \x01(\bR\arefunds\x12'\n" +
-	"\x0frecords_failure\x18\x0f \x01(\bR\x0erecordsFailure\x12\x19\n" +
+	"\arefunds\x18\x0e \x01(\bR\arefunds\x12\x19\n" +
 	"\areasons\x18\xd8\x04 \x01(\fR\areasons\x12\x1d\n" +
 	"\tpositions\x18\xd9\x04 \x01(\fR\tpositions\x12\"\n" +
 	"\fother_digest\x18\xda\x04 \x01(\x06R\votherDigest\x12*\n" +
@@ -1171,7 +1162,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06FORGET\x10\x05\x12\b\n" +
 	"\x04READ\x10\x06\x12\t\n" +
 	"\x05STAMP\x10\a\x12\a\n" +
-	"\x03PAY\x10\b\"G\n" +
+	"\x03PAY\x10\bJ\x04\b\x0f\x10\x10\"G\n" +
 	"\x05Party\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +

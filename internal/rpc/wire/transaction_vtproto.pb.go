@@ -120,7 +120,6 @@ func (m *Step) CloneVT() *Step {
 	r.WholePrice = m.WholePrice
 	r.Unquoted = m.Unquoted
 	r.Refunds = m.Refunds
-	r.RecordsFailure = m.RecordsFailure
 	r.OtherDigest = m.OtherDigest
 	r.Anchor = m.Anchor.CloneVT()
 	r.Cuts = m.Cuts.CloneVT()
@@ -504,9 +503,6 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.Refunds != that.Refunds {
-		return false
-	}
-	if this.RecordsFailure != that.RecordsFailure {
 		return false
 	}
 	if this.PlainDigest != that.PlainDigest {
@@ -1066,16 +1062,6 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
-	}
-	if m.RecordsFailure {
-		i--
-		if m.RecordsFailure {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.Refunds {
 		i--
@@ -1741,9 +1727,6 @@ func (m *Step) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TablePrice))
 	}
 	if m.Refunds {
-		n += 2
-	}
-	if m.RecordsFailure {
 		n += 2
 	}
 	if m.PlainDigest {
@@ -2732,26 +2715,6 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refunds = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecordsFailure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RecordsFailure = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
@@ -4748,26 +4711,6 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Refunds = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecordsFailure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RecordsFailure = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
