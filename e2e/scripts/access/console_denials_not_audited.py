@@ -13,8 +13,8 @@ def test(control):
             for value in (cookie, cookie.replace(g.key, a.key)):
                 print(g.send({"cookie": value}, b"{}", path="/console/calls/Heatsink.DescribeCluster"))
         time.sleep(2)
-        if not c.logs("audit=session"): raise RuntimeError("the audit log was not found")
-        print(*c.logs("audit="), sep="\n")
-        print("files with a secret:", subprocess.run(["grep", "-rlF", "-e", a.secret, "-e", g.secret, "c/logs", "dev.out"], cwd=c.dir, capture_output=True, text=True).stdout.split())
-        return not c.logs("audit=(denied|login|signature)")
+        if not c.grep("audit=session"): raise RuntimeError("the audit log was not found")
+        print(*c.grep("audit="), sep="\n")
+        print("files with a secret:", subprocess.run(["grep", "-rlF", "-e", a.secret, "-e", g.secret, "c/logs", "dev.log"], cwd=c.dir, capture_output=True, text=True).stdout.split())
+        return not c.grep("audit=(denied|login|signature)")
 main(test)

@@ -14,8 +14,8 @@ def test(control):
         end, most, failed = time.time() + int(os.environ.get("WATCH", 80)), 0, 0
         while time.time() < end and not c.capped:
             time.sleep(5)
-            most = max(most, a("DescribeCluster").j.get("Partitions", 0))
-            status = a("DescribeTable", TableName="guest.t").j.get("Table", {}).get("TableStatus")
+            most = max(most, a("DescribeCluster").body.get("Partitions", 0))
+            status = a("DescribeTable", TableName="guest.t").body.get("Table", {}).get("TableStatus")
             got = by.take()
             failed += got["failed"]
             print(status, "partitions:", most, "MB:", c.rss(), "another table:", got)

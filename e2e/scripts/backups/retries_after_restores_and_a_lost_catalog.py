@@ -3,8 +3,7 @@ Retries of updates, batches and transactions must not apply again, and first att
 LOSS is empty, before, amid, none, or midway, which empties it after the first restore. With --earlier the previous release does the first restores, and with --unfinished this one, below level 4.
 The upgrade is finished before the loss, and there is only one round. --plant retries under new IDs."""
 from rig.machines import *
-import rig.indexes as sdk
-sdk.KEY, sdk.SECRET = AK, SK
+from rig.indexes import Client
 PATHS = ["a", "aa", "ba", "baa", "bca", "baba", "bcaa"]  # the names that a table takes, from a
 def run():
     old = {"--earlier", "--unfinished"} & set(sys.argv); c = Site(bin=OLD if old else BIN); c.bin = BIN; loss = sys.argv[1]; bad = []
@@ -13,7 +12,7 @@ def run():
     def copy(): c.p["c0"].send_signal(signal.SIGSTOP); subprocess.run(["cp", "-a", c.dir + "/c0", c.dir + "/copy"], check=True); c.p["c0"].send_signal(signal.SIGCONT)
     def name(path, letter="a"): return f"{path}.{letter}"
     def add(t, k): return dict(TableName=t, Key=dict(pk=S(k)), UpdateExpression="ADD n :n", ExpressionAttributeValues={":n": N(1)})
-    def send(*a): return sdk.Client(c.base + 42).raw(*a)[0]
+    def send(*a): return Client(c.base + 42).raw(*a)[0]
     def writes(t, attempt):
         id = lambda kind: str(uuid.uuid4() if "--plant" in sys.argv else uuid.uuid5(uuid.NAMESPACE_DNS, t + kind))
         return [send("UpdateItem", add(t, "update"), id("u"), attempt), send("BatchWriteItem", dict(RequestItems={t: [dict(PutRequest=dict(Item=dict(pk=S("batch"))))]}), id("b"), attempt),

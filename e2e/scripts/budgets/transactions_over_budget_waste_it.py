@@ -1,40 +1,18 @@
 """Offers tables three times their budgets in transactions, and prints the share of each budget that was served.
 
-Usage: transactions_over_budget_waste_it.py HEATSINK_BINARY SEED. It starts a cluster of its own on loopback, with a made-up key.
-"""
-import hmac,hashlib,tempfile
-import sys,os,subprocess,re,time,random,json,uuid,threading,http.client,collections,shutil
-from concurrent.futures import ThreadPoolExecutor
-binary,seed=sys.argv[1],int(sys.argv[2]); random.seed(seed)
-d=tempfile.mkdtemp(); AK,SK='AKIAGAPSGAPSGAPSGAPS','s'*40
-p=subprocess.Popen([binary,'dev','--port','0','--nodes','3','--routers','2','--controls','1','--dir',d,'--access-key',AK,'--secret-key',SK],stdout=subprocess.DEVNULL,stderr=subprocess.DEVNULL)
-L=threading.local()
-def call(op,b):
-    if not hasattr(L,'c'): L.a=random.choice(eps); L.c=http.client.HTTPConnection(L.a)
-    body=json.dumps(b).encode(); now=time.strftime('%Y%m%dT%H%M%SZ',time.gmtime()); H=lambda x:hashlib.sha256(x).hexdigest()
-    h={'content-type':'application/x-amz-json-1.0','host':L.a,'x-amz-date':now,'x-amz-target':'DynamoDB_20120810.'+op}
-    scope=now[:8]+'/local/dynamodb/aws4_request'; k=('AWS4'+SK).encode()
-    canon='POST\n/\n\n'+''.join('%s:%s\n'%kv for kv in h.items())+'\n'+';'.join(h)+'\n'+H(body)
-    for x in scope.split('/')+['AWS4-HMAC-SHA256\n%s\n%s\n%s'%(now,scope,H(canon.encode()))]: k=hmac.digest(k,x.encode(),'sha256')
-    h['authorization']='AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%s'%(AK,scope,';'.join(h),k.hex())
-    try:
-        L.c.request('POST','/',body,h); x=L.c.getresponse(); return x.status,x.read()
-    except OSError: del L.c; return 0,b''
-def until(op,b,want=b''):
-    for _ in range(200):
-        s,o=call(op,b)
-        if s==200 and want in o: return
-        time.sleep(.1)
-    raise Exception(o)
-try:
-    while not os.path.exists(d+'/cluster.json'): time.sleep(.1)
-    eps=[]
-    def w(x):
-        if isinstance(x,dict):
-            if x.get('role')=='router': eps.append(x.get('address') or x['listen'])
-            for v in x.values(): w(v)
-        elif isinstance(x,list): [w(v) for v in x]
-    w(json.load(open(d+'/cluster.json')))
+It looks for a table that was served under half of its budget. Its argument is a seed."""
+from rig.launch import *
+def go():
+    random.seed(int(sys.argv[1])); c=Dev('--nodes',3,'--routers',2,'--controls',1); L=threading.local(); shares=[]
+    def call(op,b):
+        if not hasattr(L,'a'): L.a=random.choice(c.addresses('router'))
+        a=c.connections.call(L.a,op,b,{},None,key=c.key); return a.status,a.raw
+    def until(op,b,want=b''):
+        for _ in range(200):
+            s,o=call(op,b)
+            if s==200 and want in o: return
+            time.sleep(.1)
+        raise Exception(o)
     B,S=200,15
     def run(shape):
         wr,n,kb,pool=shape; T='t-%d-%d-%d-%d'%shape
@@ -56,9 +34,9 @@ try:
             at=0
             while at<S+5:
                 at+=random.expovariate(3*B/price); time.sleep(max(0,t0+at-time.time())); ex.submit(one)
-        return '%s%dx%dK:%d%%'%('rw'[wr],n,kb,100*out[200]*price/B/S)
+        shares.append(share:=100*out[200]*price/B/S); return '%s%dx%dK:%d%%'%('rw'[wr],n,kb,share)
     shapes=[(0,3,0,10**6),(0,3,20,300),(0,60,5,600),(0,2,0,10**6),(0,10,0,10**6),(1,3,10,300)]
     bar=threading.Barrier(len(shapes),timeout=60)
-    with ThreadPoolExecutor(9) as ex: print(binary,*ex.map(run,shapes))
-finally:
-    p.terminate(); p.wait(); shutil.rmtree(d)
+    with ThreadPoolExecutor(9) as ex: print(*ex.map(run,shapes))
+    return min(shares)<50
+judge(go)

@@ -1,8 +1,8 @@
 """A node comes back empty, on a file system that has no hard links and says so with EPERM. --control: it says so with ENOTSUP."""
-from rig.control_disks import *
+from rig.disks import *
 
 def body(c):
-    c.start(); c.table(); parallel(lambda i: c.put("p%d" % i, pad=noise(50_000)), range(200))
+    c.start(disk=PassingDisk); c.table(); parallel(lambda i: c.put("p%d" % i, pad=noise(50_000)), range(200))
     n = c.nodes[0]; n.stop(); shutil.rmtree(n.disk.real + "/d")
     if not CONTROL: n.disk.rule("link", errno=1)
     n.start(); time.sleep(5); healthy = until(c.healthy, 70)

@@ -1,9 +1,9 @@
 """The disk of the elected control process, one of three, stalls just after a change to the catalog.
 --one-file: only the database's sync hangs. --control: it stalls just before the change."""
-from rig.control_disks import *
+from rig.disks import *
 
 def body(c):
-    c.start(fuse=False, controls=3, control_fuse=True); c.table(); time.sleep(5)
+    c.start(fuse=False, controls=3, control_fuse=True, disk=PassingDisk); c.table(); time.sleep(5)
     k = c.elected(); k.disk.rule("write", "/member/")  # only counts
     while True:  # until etcd is at rest
         seen = len(k.disk.hits()); time.sleep(1.5)

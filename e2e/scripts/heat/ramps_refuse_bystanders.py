@@ -60,7 +60,7 @@ def test(cluster):
     failed = judge(shape, rows, bounds)
     if not shape.faults and max(r["done"] - r["sent"] for r in rows["witness"] if r["sent"] > WARM_UP) > SLOW / 2:
         raise RuntimeError("the machine stalled")
-    print("verdict:", ", ".join(sorted(failed)) or "held")
+    print("failed:", sorted(failed))
     return failed
 
 

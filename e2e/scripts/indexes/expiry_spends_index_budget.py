@@ -21,7 +21,7 @@ def test(control):
         outcomes = collections.Counter()
         for i in range(120):
             s, r = c.raw("PutItem", {"TableName": t, "Item": {"pk": S("new%d" % i), "g": S("new%d" % i)}})
-            outcomes[s, c.headers.get("X-Heatsink-Refusal")] += 1; time.sleep(.5)
+            outcomes[s, c.last.refusal] += 1; time.sleep(.5)
         print("a minute of puts:", dict(outcomes), r); print("items:", count(), "entries:", count(IndexName="by-g"))
         return outcomes[400, "table-budget"] > 60
 main(test)

@@ -1,7 +1,6 @@
-"""Cuts a table's leader off from every node of its index's partition. Needs root, unshare and nft. --control cuts nothing."""
+"""Cuts a table's leader off from every node of its index's partition. --control cuts nothing."""
 import os, sys
 from rig.indexes import *
-own_network()
 
 def test(control):
     with Cluster(nodes=6) as cl:

@@ -2,9 +2,6 @@
 import json, os, sys
 from rig.transactions import *
 
-if "--inside" not in sys.argv:  # it needs root, and makes its firewall rules in a network namespace of its own
-    os.execvp("unshare", ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable, *sys.argv, "--inside"])
-
 
 def case(control):
     with Cluster(nodes=6) as c:

@@ -3,9 +3,6 @@ from rig.transactions import *
 
 WATCH = int(os.environ.get("WATCH", 25))
 
-if "--inside" not in sys.argv:  # it needs root, and makes its firewall rules in a network namespace of its own
-    os.execvp("unshare", ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable, *sys.argv, "--inside"])
-
 
 def case(control):
     with Cluster(nodes=int(os.environ.get("NODES", 3))) as c:

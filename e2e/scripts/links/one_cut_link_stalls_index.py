@@ -1,8 +1,7 @@
-"""Cuts the one link between a table's leader and its index's leader. Needs root, unshare and nft.
+"""Cuts the one link between a table's leader and its index's leader.
 --control cuts the link between the table's leader and another node instead."""
 import collections, os, sys
 from rig.indexes import *
-own_network()
 
 def test(control):
     with Cluster(nodes=int(os.environ.get("NODES", 3))) as cl:
@@ -19,7 +18,7 @@ def test(control):
         outcomes = collections.Counter()
         for i in range(500):  # 10 a second, so 2 a second for each index key
             s, r = c.raw("PutItem", {"TableName": t, "Item": {"pk": S(i), "g": S(i % 5)}})
-            outcomes[s, c.headers.get("X-Heatsink-Refusal")] += 1; time.sleep(.1)
+            outcomes[s, c.last.refusal] += 1; time.sleep(.1)
         time.sleep(20)
         items, entries = count(), count(IndexName="by-g")
         print("puts:", dict(outcomes), r.get("message", "")); print("20 s after the last: items", items, "entries", entries, "leaders", [ours, theirs], "->", leaders())

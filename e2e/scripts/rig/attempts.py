@@ -1,47 +1,20 @@
 """Adds single attempts, which can be signed now and sent later, and storms to rig.cluster."""
-import os, sys
 from rig.cluster import *
-import collections, multiprocessing, random
+import multiprocessing
 
-Answer = collections.namedtuple("Answer", "kind body took")
+Attempt = collections.namedtuple("Attempt", "kind body took")
+CONNECTIONS = Connections()
 THROTTLED = ("hot-key", "table-budget", "partition-ceiling")
 
 
-def new_id():
-    return str(uuid.uuid4())
-
-
-def sdk(call, attempt=1):
-    return {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={attempt}; max=10"}
-
-
-def own(id):
-    return {"x-heatsink-request-id": id}
-
-
 def sign(op, body, headers, skew=0):
-    data, stamp = json.dumps(body).encode(), time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time() + skew))
-    h = dict(sorted({"host": "store", "content-type": "application/x-amz-json-1.0", "x-amz-date": stamp, "x-amz-target": "DynamoDB_20120810." + op, **headers}.items()))
-    names, scope, sha = ";".join(h), stamp[:8] + "/local/dynamodb/aws4_request", lambda b: hashlib.sha256(b).hexdigest()
-    canonical = "POST\n/\n\n" + "".join(f"{k}:{v}\n" for k, v in h.items()) + f"\n{names}\n{sha(data)}"
-    key = ("AWS4" + SK).encode()
-    for part in scope.split("/") + [f"AWS4-HMAC-SHA256\n{stamp}\n{scope}\n{sha(canonical.encode())}"]:
-        key = hmac.digest(key, part.encode(), "sha256")
-    return data, {**h, "authorization": f"AWS4-HMAC-SHA256 Credential={AK}/{scope}, SignedHeaders={names}, Signature={key.hex()}"}
+    return signed("store", op, body, headers, at=time.time() + skew)
 
 
 def send(c, request, router="r0"):
     """The answer's kind is OK, a refusal's reason, or an error's type."""
-    name, began = (os.getpid(), router), time.time()
-    conn = c.tl.__dict__.pop(name, None) or http.client.HTTPConnection(c.addr[router], timeout=20)
-    try:
-        conn.request("POST", "/", *request)
-        r = conn.getresponse()
-        body = json.loads(r.read())
-    except (OSError, http.client.HTTPException):
-        return Answer("NoAnswer", {}, time.time() - began)
-    c.tl.__dict__[name] = conn
-    return Answer("OK" if r.status == 200 else r.getheader("x-heatsink-refusal") or body["__type"].split("#")[-1], body, time.time() - began)
+    a = CONNECTIONS.send(c.addr[router], *request)
+    return Attempt(a.kind if a.ok else a.refusal or a.kind, a.body, a.took)
 
 
 def put(pk, sk):

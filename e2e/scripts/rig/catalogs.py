@@ -1,9 +1,6 @@
 """Adds old catalogs, reboots and other access keys to rig.network."""
-import os, sys, types
-import rig.network as rig
+import rig.network
 from rig.network import *
-
-CONTROL = "--control" in sys.argv  # leave the trigger out
 
 def kill(procs):
     for p in procs: p.sig(signal.SIGKILL)
@@ -28,15 +25,11 @@ def go_back(c, name="old", meanwhile=lambda: None):
 def forget_marks(c, procs):
     for p in procs: shutil.rmtree(c.marks + "/" + p.name, True)
 
-def start_with_own_marks(p, start=Proc.start):
-    """A folder of marks for each process lets one reboot alone."""
-    class View:
-        marks = p.c.marks + "/" + p.name
-        def __getattr__(_, name): return getattr(c, name)
-    c = p.c; os.makedirs(View.marks, 0o700, True)
-    p.c = View(); start(p); p.c = c
-Proc.start = start_with_own_marks
-Cluster.watch = lambda c: None
+class Cluster(rig.network.Cluster):
+    def marks_of(s, p):
+        """A folder of marks for each process lets one reboot alone."""
+        os.makedirs(folder := s.marks + "/" + p.name, 0o700, True); return folder
+    def watch(s): pass
 def crashed(c): return [p.name for p in c.procs if p.p and p.p.poll() is not None]
 
 def describe(c, t, secs=40):
@@ -47,8 +40,6 @@ def new_key(): return {"Tables": ["*"], "Rights": ["read", "write"]}
 
 def signer(c, access=AK, secret=SK, at=None):
     """Returns Cluster.call for another key, or with a fixed date."""
-    clock = types.SimpleNamespace(strftime=time.strftime, gmtime=lambda: time.gmtime(at))
-    call = types.FunctionType(Cluster.call.__code__, {**vars(rig), "AK": access, "SK": secret, "time": clock}, argdefs=Cluster.call.__defaults__)
-    return lambda *a, **k: call(c, *a, **k)
+    return lambda *a, **k: c.call(*a, **k, key=(access, secret), at=at)
 def make_key(c, secs=60):
     k = c.must(".CreateAccessKey", new_key(), secs=secs)["AccessKey"]; return signer(c, k["AccessKeyId"], k["SecretAccessKey"])

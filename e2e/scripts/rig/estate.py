@@ -51,8 +51,8 @@ class Small(Site):
     """Each node has a disk of its own, of 260 MiB."""
     def node(s, i, zone=None):
         os.mkdir(d := f"{s.dir}/n{i}"); subprocess.run(["mount", "-t", "tmpfs", "-o", "size=260m", "tmpfs", d], check=True); super().node(i, zone)
-    def close(s):
+    def end(s):
         for n in s.named("n"): subprocess.run(["umount", "-l", f"{s.dir}/{n}"])
-        super().close()
+        super().end()
     def take_the_last_byte(s):
         for n in s.named("n"): subprocess.run(["dd", "if=/dev/zero", f"of={s.dir}/{n}/foreign", "bs=64k"], capture_output=True)

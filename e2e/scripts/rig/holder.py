@@ -1,5 +1,5 @@
-"""The rigs of the runbooks and of single attempts, and a proxy that holds writes back."""
-import http.server, os, sys
+"""Adds a proxy that holds writes back to rig.machines and rig.attempts."""
+import http.server
 from rig.attempts import *
 from rig.machines import *
 

@@ -1,18 +1,9 @@
 """Adds large transactions and an SDK's retries to rig.losses."""
-import os, sys, uuid
-from concurrent.futures import ThreadPoolExecutor
 from rig.losses import *
-
-PLANT = "--plant" in sys.argv  # the script itself does wrong, to show that its check can fail
 
 
 def each(f, cases):
-    with ThreadPoolExecutor(len(cases)) as pool:
-        return list(pool.map(f, cases))
-
-
-def new_id():
-    return str(uuid.uuid4())
+    return pmap(f, cases, len(cases))
 
 
 def put(table, pk, kib, **more):

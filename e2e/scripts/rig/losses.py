@@ -1,7 +1,5 @@
 """Adds an operator's commands, and the loss of disks, to rig.transactions."""
-import glob, os, shutil, signal, subprocess, sys, threading, time
-
-from rig.transactions import KEY, SECRET, Cluster, N, S, add, main
+from rig.transactions import *
 
 
 def flag(p, name):
@@ -22,20 +20,9 @@ def until(what, check, patience=40):
 
 
 class Site(Cluster):
-    def __exit__(self, *_):
-        marks = self.marks(*getattr(self, "procs", []))
-        super().__exit__()
-        for path in marks:
-            os.remove(path)
-
-    def marks(self, *procs):
-        held = {os.path.realpath(fd) for p in procs if self.alive(p) for fd in glob.glob(f"/proc/{p['pid']}/fd/*")}
-        return [path for path in held if path.startswith("/dev/shm/heatsink-")]
-
     def cli(self, *words):
-        env = dict(os.environ, HEATSINK_ENDPOINTS=self.routers[0]["address"], HEATSINK_ACCESS_KEY=KEY, HEATSINK_SECRET_KEY=SECRET,
-                   AWS_EC2_METADATA_DISABLED="true")
-        done = subprocess.run([os.environ["HEATSINK"], *words], env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        env = dict(os.environ, HEATSINK_ENDPOINTS=self.routers[0]["address"], HEATSINK_ACCESS_KEY=self.key[0], HEATSINK_SECRET_KEY=self.key[1])
+        done = subprocess.run([BIN, *words], env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         if os.environ.get("VERBOSE"):
             print(words, done.stdout, flush=True)
         return done.stdout

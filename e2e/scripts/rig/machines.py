@@ -1,7 +1,5 @@
 """A cluster whose every process has its own release, part of the secrets, marks and group ID, as on a machine of its own."""
-import os, random, sys
 from rig.maintenance import *
-def nft(text): subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
 class Site(Cluster):
     def __init__(s, *a, **k): s.runs = {}; super().__init__(*a, **k)
     def named(s, role): return [n for n in s.argv if n[0] in role]
@@ -11,7 +9,7 @@ class Site(Cluster):
         if not os.path.exists(f"{s.dir}/secrets-{n}"): s.export(n)
         s.runs[n] = bin or s.runs.get(n, s.bin); os.makedirs(f"{s.marks}/{n}", exist_ok=True)
         own = {s.marks: f"{s.marks}/{n}", s.dir + "/secrets": f"{s.dir}/secrets-{n}"}
-        with open(f"{s.dir}/{n}.log", "ab") as f: s.p[n] = subprocess.Popen([s.runs[n]] + [own.get(a, a) for a in s.argv[n]], stdout=f, stderr=f, env=s.env, group=s.gid(n))
+        s.p[n] = s.launch(n, [s.runs[n]] + [own.get(a, a) for a in s.argv[n]], env=s.env, group=s.gid(n))
     def reboot(s, n, bin=None): shutil.rmtree(f"{s.marks}/{n}"); s.start(n, bin)
     def wipe(s, n): shutil.rmtree(f"{s.dir}/{n}", True)
     def must(s, *a, t=120):

@@ -1,7 +1,5 @@
-"""The operators' cluster of real processes, and its client."""
-import os, sys
+"""Adds upgrades and backup sets to rig.cluster."""
 from rig.cluster import *
-OLD = os.environ.get("HEATSINK_OLD")
 def outcome(c, op, **body):
     try: return "200 " + json.dumps(c.call(op, **body), sort_keys=True)
     except Err as e: return str(e)

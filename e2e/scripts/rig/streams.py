@@ -1,16 +1,9 @@
 """Starts a cluster, plays streams of requests at it with tools/load, and counts the answers."""
-import collections, contextlib, http.client, json, os, pathlib, subprocess, sys, tempfile, threading, time, traceback, uuid
+from rig.launch import *
 
-os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-from botocore.auth import SigV4Auth
-from botocore.awsrequest import AWSRequest
-from botocore.credentials import Credentials
-
-CONTROL = "--control" in sys.argv
 OPERATOR = {"DescribePartitions", "LocateKeys", "SplitPartition", "MergePartitions", "PrepareTable"}
 
 
-def S(text): return {"S": text}
 def key(k, s=None): return {"k": S(k), **({"s": S(s)} if s else {})}
 def stream(name, op, body, rate=0, **more): return {"Name": name, "Op": op, "Body": json.dumps(body), "Rate": rate, **more}
 def put(name, table, k, rate, size=0, s=None, attrs={}, **more):
@@ -21,36 +14,22 @@ def add(table, k, s=None):
     return {"TableName": table, "Key": key(k, s), "UpdateExpression": "ADD n :n", "ExpressionAttributeValues": {":n": {"N": "1"}}}
 def query(name, table, k, rate, fields={}, **more):
     return stream(name, "Query", {"TableName": table, "KeyConditionExpression": "k = :k", "ExpressionAttributeValues": {":k": S(k)}, **fields}, rate, **more)
-def units(read, write): return {"ReadCapacityUnits": read, "WriteCapacityUnits": write}
 
 
-class Cluster:
-    def __init__(self, folder):
-        self.info = json.loads(pathlib.Path(folder, "cluster.json").read_text())
-        self.routers = [p["address"] for p in self.info["processes"] if p["role"] == "router"]
-        self.nodes = {p["address"]: p for p in self.info["processes"] if p["role"] == "node"}
-        self.load = os.environ.get("HEAT_LOAD")
-        if not self.load:
-            self.load = os.path.join(folder, "load")
-            subprocess.run(["go", "build", "-buildvcs=false", "-o", self.load, "."], cwd=os.path.dirname(os.path.abspath(__file__)) + "/tools/load", check=True)
+class Cluster(Dev):
+    def __init__(self, *flags):
+        super().__init__(*flags)
+        self.routers, self.nodes, self.load = self.addresses("router"), {p["address"]: p for p in self.members("node")}, tool("load", self.dir)
 
     def call(self, op, must=True, **fields):
-        body = json.dumps(fields)
-        request = AWSRequest("POST", f"http://{self.routers[0]}/", data=body, headers={
-            "Content-Type": "application/x-amz-json-1.0", "X-Heatsink-Request-Id": str(uuid.uuid4()),
-            "X-Amz-Target": ("Heatsink." if op in OPERATOR else "DynamoDB_20120810.") + op})
-        SigV4Auth(Credentials(self.info["access_key"], self.info["secret_key"]), "dynamodb", "local").add_auth(request)
-        with contextlib.closing(http.client.HTTPConnection(self.routers[0], timeout=30)) as c:
-            c.request("POST", "/", body, dict(request.headers))
-            response = c.getresponse()
-            answer = json.loads(response.read())
-        assert response.status == 200 or not must, (op, answer)
-        return answer
+        answer = Connections().call(self.routers[0], "Heatsink." * (op in OPERATOR) + op, fields, own(), 30, key=self.key)
+        assert answer.ok or answer.status and not must, (op, answer)
+        return answer.body
 
     def table(self, name, read, write, tags={}, sort=False, attrs=(), **more):
         names = ["k"] + ["s"] * sort
         if tags:
-            more["Tags"] = [{"Key": "heatsink:" + k, "Value": str(v)} for k, v in tags.items()]
+            more["Tags"] = own_tags(tags)
         self.call("CreateTable", TableName=name, ProvisionedThroughput=units(read, write),
                   KeySchema=[{"AttributeName": n, "KeyType": t} for n, t in zip(names, ["HASH", "RANGE"])],
                   AttributeDefinitions=[{"AttributeName": n, "AttributeType": "S"} for n in names + list(attrs)], **more)
@@ -112,19 +91,4 @@ def peak(rows, window=10, cost=lambda r: r["status"] == 200):
 
 
 def main(test, *flags):
-    """Runs test(cluster), and exits 1 if it returns true."""
-    with tempfile.TemporaryDirectory() as folder:
-        dev = subprocess.Popen([os.environ["HEATSINK"], "dev", "--dir", folder, "--port", "0", *(flags or ("--nodes", "3", "--routers", "2", "--controls", "1"))],
-                               stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        try:
-            for _ in range(600):
-                if not pathlib.Path(folder, "cluster.json").exists():
-                    time.sleep(0.1)
-            code = 1 if test(Cluster(folder)) else 0
-        except Exception:
-            traceback.print_exc()
-            code = 2
-        finally:
-            dev.terminate()
-            dev.wait()
-    sys.exit(code)
+    judge(lambda: test(Cluster(*(flags or ("--nodes", "3", "--routers", "2", "--controls", "1")))))

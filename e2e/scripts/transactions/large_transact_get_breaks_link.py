@@ -24,7 +24,7 @@ def test(control):
         done.set()
         seen = [b.take() for b in others]
         print("another table:", sum(s["failed"] for s in seen), "of", sum(s["n"] for s in seen), "failed, slowest", max(s["max"] for s in seen))
-        broken = c.logs("too large to send")
+        broken = c.grep("too large to send")
         print(*broken, sep="\n")
         return bool(broken)
 main(test)
