@@ -1,6 +1,6 @@
 """Control moves to another machine during a set, and the store isn't mounted there yet. The operator deletes the set, and the store is then mounted.
 None of the set's backups may be left. --control keeps the address."""
-from rig.estate import *
+from rig.machines import *
 def run():
     c = Site(nflags=["--backup-rate", "1"]); c.create("big", True, 4000); c.fill("big", bulk(9000)); pmap(c.create, ["one", "two", "three"]); listed = lambda: [(b["TableName"], b["BackupStatus"]) for b in c.call("ListBackups")["BackupSummaries"]]
     id = c.call("Heatsink.CreateBackupSet", BackupName="test")["SetId"]; until(lambda: [s for _, s in listed()].count("AVAILABLE") == 3); time.sleep(.5); pmap(c.stop, list(c.argv))

@@ -1,13 +1,13 @@
 """A stopped node's HEATSINK file is damaged, and another program fills its disk. It must start, and its table must be whole once there is room.
 --catalog does that to the only control process. With --control the file is left alone."""
-from rig.survivors import *
+from rig.machines import *
 
 
 def run():
     c = Site(3, 1, 1, nflags=["--reserve", "128"])
-    c.create("scores", tags=FIXED)
+    c.create("scores", tags={"heatsink:partitions": "1", "heatsink:reshape": "off"})
     c.fill("scores", items := [dict(pk=S(i)) for i in range(50)])
-    victim = "c0" if has("catalog") else "n0"
+    victim = "c0" if "--catalog" in sys.argv else "n0"
     folder = f"{c.dir}/{victim}"
     c.stop(victim)
     os.rename(folder, folder + ".old")
@@ -30,7 +30,8 @@ def run():
         return True
     os.remove(folder + "/filler")
     c.check()
-    return any(lacks(c, items))
+    log("it lacks", lacking := len(set(canon(items)) - set(canon(c.scan("scores")))), "items")
+    return lacking
 
 
 main(run)

@@ -13,7 +13,7 @@ def write_export(cluster, name, items, tail=""):
 def command(cluster, *words, patience=40):
     """Returns the exit status, which is None if it was still running, and what it printed."""
     try:
-        done = subprocess.run([cluster.binary, *words, "--cluster", cluster.file], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, cwd=cluster.dir, timeout=patience)
+        done = subprocess.run([cluster.bin, *words, "--cluster", cluster.file], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, cwd=cluster.dir, timeout=patience)
         status, text = done.returncode, done.stdout.decode()
     except subprocess.TimeoutExpired as late:
         status, text = None, (late.stdout or b"").decode()

@@ -8,16 +8,6 @@ def has(flag):
     return "--" + flag in sys.argv
 
 
-def at_level_3(*sizes, **flags):
-    c = Site(*sizes, bin=OLD, **flags)
-    pmap(c.stop, list(c.argv))
-    c.bin = BIN
-    for n in c.argv:
-        c.start(n, BIN)
-    c.ready()
-    return c
-
-
 class Holder:
     """Stands before a router. It keeps the calls of one kind, and passes the others on."""
 

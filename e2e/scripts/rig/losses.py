@@ -73,34 +73,3 @@ class Site(Cluster):
 
     def read(self, table, pk):
         return self.call("GetItem", {"TableName": table, "Key": {"pk": S(pk)}, "ConsistentRead": True})
-
-
-def orphan(c):
-    """Leaves ann's purse locked by an acknowledged payment, whose deciding table has been salvaged. It needs six nodes."""
-    (survivor, *doomed), sound = c.nodes[:3], c.nodes[3:]
-    c.table("pool", budget=400), c.table("purses", budget=400)
-    c.must("Heatsink.PrepareTable", {"TableName": "pool", "KeyPrefixes": [""], "Until": int(time.time()) + 600})
-    c.place("pool", c.nodes[:3]), c.place("purses", sound)
-    c.kill(survivor)
-    pay = lambda key: c.transact([add("pool", "prize"), add("purses", key)], router=1)
-    until("pool serves", lambda: pay("first").status == 200)
-    for i in range(100):
-        pay(f"p{i}")
-    # The pause holds the decision back until the lock's nodes are dead.
-    answers = []
-    for n in doomed:
-        c.signal(n, signal.SIGSTOP)
-    payer = threading.Thread(target=lambda: answers.append(pay("ann")))
-    payer.start()
-    time.sleep(0.1)
-    c.kill(*sound)
-    for n in doomed:
-        c.signal(n, signal.SIGCONT)
-    payer.join()
-    print("the payment:", answers[0])
-    assert answers[0].status == 200
-    c.kill(c.routers[1], *doomed)
-    c.wipe(*doomed)
-    c.start(c.routers[1], *c.nodes)
-    c.salvage("pool")
-    until("the lock is listed", lambda: '"ann"' in c.direct("settle-locks"))

@@ -1,5 +1,14 @@
 """A cluster whose every process has its own release, part of the secrets, marks and group ID, as on a machine of its own."""
-from rig.maintenance import *
+from rig.cluster import *
+def outcome(c, op, **body):
+    try: return "200 " + json.dumps(c.call(op, **body), sort_keys=True)
+    except Err as e: return str(e)
+def roll(c, bin, names=None):
+    for n in names or list(c.argv): c.stop(n); c.start(n, bin); c.ready(n)
+def gsi(name, *key, budget=1000, projection="ALL"):
+    return dict(IndexName=name, KeySchema=ks(*key), Projection=dict(ProjectionType=projection), **(dict(ProvisionedThroughput=tp(budget)) if budget else {}))
+def dead(c): return [(n, c.logs(n)[-1500:]) for n in c.argv if c.p[n].poll() is not None]
+def bulk(n, size=4000): return [dict(pk=S(i // 3), sk=S(i), g=S(i % 97), v=S(os.urandom(size // 2).hex())) for i in range(n)]
 class Site(Cluster):
     def __init__(s, *a, **k): s.runs = {}; super().__init__(*a, **k)
     def named(s, role): return [n for n in s.argv if n[0] in role]
