@@ -7,4 +7,4 @@ import (
 	"heatsink/internal/lab/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.Main(m, "TestTheSDKForGo") }

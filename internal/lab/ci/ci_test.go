@@ -204,7 +204,7 @@ func TestTheSummaryNamesWhatFailedOrHungAndWhy(t *testing.T) {
 func TestTheMeasuredJobsFitHalfAnHourOn32Cores(t *testing.T) {
 	const building = time.Minute // from nothing
 	t.Chdir("../../..")
-	jobs, measured, err := load([]string{"lint", "planted", "generated", "release", "clients", "units"})
+	jobs, measured, err := load([]string{"lint", "planted", "generated", "release", "clients", "units", "short"})
 	if err != nil {
 		t.Fatal(err)
 	}

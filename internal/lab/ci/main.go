@@ -17,7 +17,7 @@ import (
 )
 
 type options struct {
-	Names  []string      `arg:"" optional:"" help:"What to run: a part (check, tests, race, long, known or race-sim), a package in one, such as race/e2e/disks, or one job. By default the first four parts."`
+	Names  []string      `arg:"" optional:"" help:"What to run: a part (check, tests, race, long, marked, known or race-sim), a package in one, such as race/e2e/disks, or one job. By default the first five parts."`
 	List   bool          `help:"Only list the jobs, and estimate the time."`
 	Record bool          `help:"Save what the jobs took in .ci/costs."`
 	Within time.Duration `placeholder:"1h" help:"Run only the jobs for which this machine has the cores, and is expected to have the time."`
@@ -68,6 +68,13 @@ func (o *options) run(ctx context.Context) (passed bool, err error) {
 	}
 
 	r := runner{out: os.Stdout}
+	listed, err := os.ReadFile(skipsFile)
+	if err != nil {
+		return false, err
+	}
+	if r.excuses, err = parseExcuses(string(listed)); err != nil {
+		return false, err
+	}
 	if r.folder, err = os.MkdirTemp("", "heatsink-ci-"); err != nil {
 		return false, err
 	}
@@ -86,7 +93,7 @@ func (o *options) run(ctx context.Context) (passed bool, err error) {
 	for _, repeat := range r.failed {
 		fmt.Println("failed:", repeat)
 	}
-	fmt.Printf("it took %v; %d tests skipped themselves, and this machine had no cores or time for %d\n", time.Since(began).Round(time.Second), r.skipped, len(left))
+	fmt.Printf("it took %v; %d tests skipped themselves as listed, and this machine had no cores or time for %d\n", time.Since(began).Round(time.Second), r.skipped, len(left))
 	fmt.Printf("%d passed, %d failed\n", len(r.passed)-r.skipped, len(r.failed))
 	return len(r.failed) == 0 && ctx.Err() == nil, err
 }

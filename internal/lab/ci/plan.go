@@ -28,13 +28,15 @@ var (
 	race  = &part{name: "race", raced: true, env: []string{"GORACE=atexit_sleep_ms=0"}, guess: cost{cores: 4, takes: 40 * time.Second}}
 	long  = &part{name: "long", env: []string{fullSize}, guess: cost{cores: 8, takes: 90 * time.Second}}
 	known = &part{name: "known", env: []string{fullSize, knownbug.Variable + "=" + knownbug.All}, guess: cost{cores: 4, takes: 2 * time.Minute}}
+	// Nothing compiles a script, so only running it shows that it still can tell of its open bug.
+	marked = &part{name: "marked", env: known.env, guess: known.guess}
 	// A simulation runs in one goroutine, so the race detector can find only a variable that two runs share.
 	// That takes it ten times as long as the plain runs of the same seeds, and so is left to .ci/explore.
 	raceSim = &part{name: "race-sim", raced: true, guess: cost{cores: 4, takes: 4 * time.Minute}}
 )
 
 // gate is what a change must pass.
-var gate = []string{check.name, tests.name, race.name, long.name}
+var gate = []string{check.name, tests.name, race.name, long.name, marked.name}
 
 // A job is one command that passes or fails.
 type job struct {
@@ -70,10 +72,10 @@ func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 	for _, step := range steps {
 		add(check, step, job{argv: []string{"bash", ".ci/run", "--step", step}, env: []string{"QUEUED=^(" + strings.Join(apart, "|") + ")$"}})
 	}
-	for _, p := range []*part{tests, race, long, known, raceSim} {
+	for _, p := range []*part{tests, race, long, marked, known, raceSim} {
 		for _, s := range sources {
 			if slices.Contains(runWhole(s), p) {
-				argv := []string{"go", "test", fmt.Sprint("-race=", p.raced), "-count=1", "-vet=off", "-timeout=" + p.hung(), "./" + s.dir}
+				argv := []string{"go", "test", "-v", fmt.Sprint("-race=", p.raced), "-count=1", "-vet=off", "-timeout=" + p.hung(), "./" + s.dir}
 				if s.dir == simulation {
 					argv = append(argv, fmt.Sprint("-first=", clustertest.Seed()))
 				}
@@ -110,7 +112,9 @@ func runApart(s source, test string, apart []string) (parts []*part) {
 	if s.startsClusters() {
 		parts = append(parts, race)
 	}
-	if s.onlyExplores(test) {
+	if s.playsAMarkedScript(test) {
+		parts = append(parts, marked)
+	} else if s.onlyExplores(test) {
 		parts = append(parts, known)
 	} else if s.startsClusters() && s.hasFullSize(test) {
 		parts = append(parts, long)
@@ -132,7 +136,7 @@ func testsApart(sources []source) (names []string) {
 func pick(jobs []*job, names []string) ([]*job, error) {
 	under := func(j *job, name string) bool { return strings.HasPrefix(j.name+"/", path.Clean(name)+"/") }
 	for _, name := range names {
-		if name != known.name && !slices.ContainsFunc(jobs, func(j *job) bool { return under(j, name) }) { // there may be no open bug
+		if name != known.name && name != marked.name && !slices.ContainsFunc(jobs, func(j *job) bool { return under(j, name) }) { // there may be no open bug
 			return nil, fmt.Errorf("nothing is called %s: --list shows the names", name)
 		}
 	}

@@ -21,8 +21,9 @@ import (
 
 // A runner carries out what the queue decides, and reports each job as it ends.
 type runner struct {
-	folder string // for the programs, the test binaries and the jobs' output
-	out    io.Writer
+	folder  string // for the programs, the test binaries and the jobs' output
+	out     io.Writer
+	excuses excuses
 
 	passed  []result
 	skipped int
@@ -122,14 +123,22 @@ func (r *runner) take(ctx context.Context, t turn) result {
 
 func (r *runner) report(res result) {
 	what := fmt.Sprintf("%s (%.0f s, %.1f of %d cores busy)", res.name, res.took.Seconds(), res.busy, res.cores)
-	switch {
+	skips, terse := readVerbose(res.output)
+	if !res.binary { // a whole package, most of whose tests have passed
+		res.output = terse
+	}
+	repeat := fmt.Sprintf("HEATSINK_SEED=%d .ci/run %s", clustertest.Seed(), res.name)
+	switch unlisted := r.excuses.check(res.part, skips); {
 	case res.err != nil:
-		r.fail(what, fmt.Sprintf("HEATSINK_SEED=%d .ci/run %s", clustertest.Seed(), res.name), res.output, res.err)
+		r.fail(what, repeat, res.output, errors.Join(res.err, unlisted))
 		return
-	case bytes.Contains(res.output, []byte("--- SKIP: "+path.Base(res.name)+" (")):
+	case unlisted != nil:
+		r.fail(what, repeat, []byte(unlisted.Error()), errors.New("a test skipped itself"))
+		return
+	case slices.ContainsFunc(skips, func(s skip) bool { return s.test == path.Base(res.name) }):
 		r.skipped++
 		fmt.Fprintln(r.out, "skip", res.name)
-	case res.part == known && bytes.Contains(res.output, []byte("this run did not show")):
+	case (res.part == known || res.part == marked) && bytes.Contains(res.output, []byte("this run did not show")):
 		what += ", but it did not show its bug"
 		fallthrough
 	default:

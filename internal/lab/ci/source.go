@@ -130,6 +130,10 @@ func (s *source) hasFullSize(test string) bool {
 	return s.reaches(test, "clustertest.Long", `"HEATSINK_LONG_TESTS"`)
 }
 
+func (s *source) playsAMarkedScript(test string) bool {
+	return s.reaches(test, "knownbug.FailsSlowly") && s.reaches(test, "verdict.Require")
+}
+
 // onlyExplores reports whether a test skips itself unless the slow tests of open bugs are asked for.
 func (s *source) onlyExplores(test string) bool {
 	return s.reaches(test, "knownbug.FailsSlowly", "knownbug.OnlyWhenExploring")

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/short"
 )
 
 // startTimeout is far above the usual two seconds, for small machines that run many tests at once.
@@ -26,7 +27,10 @@ const raceOptions = "halt_on_error=1 atexit_sleep_ms=0"
 // the programs that they shared:
 //
 //	func TestMain(m *testing.M) { clustertest.Main(m) }
-func Main(m *testing.M) {
+//
+// Under -short it runs only the tests that are named as quick.
+func Main(m *testing.M, quick ...string) {
+	short.Only(quick...)
 	if programs = os.Getenv(ProgramsVariable); programs == "" {
 		var err error
 		if programs, err = os.MkdirTemp("", "heatsink-bin-"); err != nil {

@@ -8,8 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"heatsink/internal/lab/short"
 	"heatsink/internal/lab/sim"
 )
+
+func TestMain(m *testing.M) {
+	short.Only()
+	m.Run()
+}
 
 func play(t *testing.T, cfg Config) (Card, string) {
 	t.Helper()

@@ -5,8 +5,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"testing"
 
 	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/short"
 )
 
 // A Tester is a *testing.T, or a *rapid.T.
@@ -40,6 +42,9 @@ func OpenBug(label string, most int, promises ...history.Promise) Excuse {
 // The record's times count from the start of the traffic.
 func Play(t Tester, s Scenario, excuses ...Excuse) *Record {
 	t.Helper()
+	if test, ok := t.(testing.TB); ok {
+		short.Skip(test)
+	}
 	r := play(s, nil)
 	r.check(t, excuses...)
 	return r
