@@ -1,7 +1,14 @@
 """A cluster whose every process has its own release, part of the secrets, marks and group ID, as on a machine of its own."""
-import os, random, sys
-from rig.maintenance import *
-def nft(text): subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
+from rig.cluster import *
+def outcome(c, op, **body):
+    try: return "200 " + json.dumps(c.call(op, **body), sort_keys=True)
+    except Err as e: return str(e)
+def roll(c, bin, names=None):
+    for n in names or list(c.argv): c.stop(n); c.start(n, bin); c.ready(n)
+def gsi(name, *key, budget=1000, projection="ALL"):
+    return dict(IndexName=name, KeySchema=ks(*key), Projection=dict(ProjectionType=projection), **(dict(ProvisionedThroughput=tp(budget)) if budget else {}))
+def dead(c): return [(n, c.logs(n)[-1500:]) for n in c.argv if c.p[n].poll() is not None]
+def bulk(n, size=4000): return [dict(pk=S(i // 3), sk=S(i), g=S(i % 97), v=S(os.urandom(size // 2).hex())) for i in range(n)]
 class Site(Cluster):
     def __init__(s, *a, **k): s.runs = {}; super().__init__(*a, **k)
     def named(s, role): return [n for n in s.argv if n[0] in role]
@@ -11,7 +18,7 @@ class Site(Cluster):
         if not os.path.exists(f"{s.dir}/secrets-{n}"): s.export(n)
         s.runs[n] = bin or s.runs.get(n, s.bin); os.makedirs(f"{s.marks}/{n}", exist_ok=True)
         own = {s.marks: f"{s.marks}/{n}", s.dir + "/secrets": f"{s.dir}/secrets-{n}"}
-        with open(f"{s.dir}/{n}.log", "ab") as f: s.p[n] = subprocess.Popen([s.runs[n]] + [own.get(a, a) for a in s.argv[n]], stdout=f, stderr=f, env=s.env, group=s.gid(n))
+        s.p[n] = s.launch(n, [s.runs[n]] + [own.get(a, a) for a in s.argv[n]], env=s.env, group=s.gid(n))
     def reboot(s, n, bin=None): shutil.rmtree(f"{s.marks}/{n}"); s.start(n, bin)
     def wipe(s, n): shutil.rmtree(f"{s.dir}/{n}", True)
     def must(s, *a, t=120):
