@@ -89,6 +89,7 @@ wrong answers don't suffer from that. Latencies do.
 - [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
 - [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
+- [oldest-level](oldest-level.md): level 4 as the floor, and how a stopped cluster is told from a running one
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [cells](cells.md): pools that lend to each other, and tables kept to a part of a large cluster
 - [client-limits](client-limits.md): whom to evict when connections or memory run short

@@ -183,7 +183,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D92](d92-a-failed-read-is-an-absent-item.md) | one failed read made an item absent, and the next write destroyed it | fixed |
 | [D93](d93-a-write-past-a-hole.md) | after one failed write, a node wrote past the hole and then gave up its store | fixed |
 | [D94](d94-an-unsynced-manifest.md) | a restart deleted files that the manifest on the disk still needed | fixed |
-| [D95](d95-cancellation-recorded-in-part.md) | a cancellation was recorded only at the items that failed | fixed, but **open** below level 4 |
+| [D95](d95-cancellation-recorded-in-part.md) | a cancellation was recorded only at the items that failed | fixed |
 | [D97](d97-rejected-transaction-commits-later.md) | a transaction that was rejected as too large committed later | fixed |
 | [D98](d98-unprojected-attributes.md) | a global index took attributes that it lacks for missing ones | fixed |
 | [D99](d99-import-drops-protection-and-tags.md) | `import --from` drops deletion protection and tags if the target table exists | fixed |
@@ -287,7 +287,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H55](h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
 | [H56](h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
 | [D281](d281-a-set-given-up-after-a-move.md) | a set that is given up just after control has moved leaves its backups | fixed |
-| [H181](h181-a-notice-outlives-its-restore.md) | a backup can't be deleted for 10 minutes after release 0.3 has ended its restore | open |
+| [H181](h181-a-notice-outlives-its-restore.md) | a backup can't be deleted for 10 minutes after release 0.3 has ended its restore | ended: no release runs beside 0.3 any more |
 | [H182](h182-a-price-found-in-two-steps.md) | a write whose price is found in two steps is refused, though that is saved up | open |
 | [H183](h183-the-least-budget-is-not-enough.md) | the least budget that a transaction is told doesn't serve it | open |
 | [H184](h184-catalog-lost-between-two-restores.md) | a catalog that is lost between two restores can make a small table refuse all writes | fixed |
@@ -312,7 +312,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K23](k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
 | [H81](h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
-| [H88](h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed, but **open** below level 4 |
+| [H88](h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed |
 | [D174](d174-retry-after-going-back.md) | after going back to 0.3, a transaction's retry was rejected as a mismatch | fixed |
 | [D203](d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
 | [D204](d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |

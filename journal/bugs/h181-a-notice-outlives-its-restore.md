@@ -6,7 +6,7 @@
 
 **Cause.** 0.3 doesn't withdraw [the restore's notice](d124-schedule-deletes-set-being-restored.md), and control knows its own notices only by its running jobs. The notice lapses after 10 minutes.
 
-**It is open**, and no fix was built. The notice has its table's ID, which the catalog knows. But a copy of the cluster that was made during the restore writes the same notice, and its backup would then be deleted under it.
-Such a copy renews the notice each minute, so a notice with a known ID could lapse after two. That would only shorten the wait.
+**How it ended.** [No release runs beside 0.3 any more](../oldest-level.md), and 0.4 withdraws its notices. One that 0.3 has left still lapses after 10 minutes.
 
-**Test.** `TestABackupIsDeletedThoughItsOwnClusterHasLeftANotice` is marked. The script is `e2e/scripts/backups/notice_outlives_its_restore.py`.
+No other fix was built. The notice has its table's ID, which the catalog knows. But a copy of the cluster that was made during the restore writes the same notice, and its backup would then be deleted under it.
+Such a copy renews the notice each minute, so a notice with a known ID could lapse after two. That would only shorten the wait.

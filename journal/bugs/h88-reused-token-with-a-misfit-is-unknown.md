@@ -14,4 +14,6 @@ A transaction commits on all its items or on none, so one bar rules it out. The 
 
 **Cost.** The other items record a cancellation for a key that doesn't fit only up to a ceiling's worth in a second. At first they recorded none, until a tester noted that the token could then be used again on them. A record takes four more bytes. A token that was used below level 4, or as a single write's ID, still gets the 500 until it is forgotten. A leader still takes only 256 such bars a second, which is now 32 calls or more.
 
-**Tests.** `TestAUsedTokenIsAMismatchThoughItsTransactionMeetsAnObstacle` and `TestAWideTransactionIsRuledOutByAFewOfItsItems`. `TestAUsedTokenIsAMismatchBeforeTheUpgradeIsFinished` is marked for the 500 that remains below level 4.
+**Tests.** `TestAUsedTokenIsAMismatchThoughItsTransactionMeetsAnObstacle` and `TestAWideTransactionIsRuledOutByAFewOfItsItems`.
+
+**How it ended.** The 500 remained in clusters below level 4, and [no release runs at those levels any more](../oldest-level.md). A token that 0.3 recorded in its last minutes is truly unknown, and `TestACommitOutlastsOneOfItsTables` expects that answer.
