@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // twin is started from a copy of the catalog, shares the store, and keeps its sets for only an hour.
@@ -34,7 +33,6 @@ func TestACopyOfACatalogAtOtherAddressesDeletesNoEarlierSet(t *testing.T) {
 	for third, kept := range map[string]bool{"z": true, "c": false} { // with "c", two of three processes have been replaced
 		withSets(t, Schedule{Every: day, Keep: time.Hour}, func(c *setCluster) {
 			c.controls = []string{"a", "b", "c"}
-			c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.ScheduleHomes)}).MarshalVT()
 			var first *wire.BackupSet
 			c.elect(func(s *Sets) { first = c.after(s, 0)[0] })
 			twin := c.twin("x", "y", third)

@@ -54,9 +54,6 @@ func (b *BackupSets) Jobs() (jobs []*wire.BackupJob) {
 
 // Begin starts to make or to delete a set, as its status says.
 func (b *BackupSets) Begin(now time.Duration, set *wire.BackupSet) error {
-	if err := b.levels.Require(now, level.BackupSets); err != nil {
-		return err
-	}
 	if other := b.record.Current; other != nil {
 		return status.Errorf(codes.FailedPrecondition, "backup set %s is %s, and control works on one at a time", other.Id, other.Status)
 	}
@@ -69,7 +66,7 @@ func (b *BackupSets) begin(set *wire.BackupSet) {
 	b.update(func(r *wire.BackupSetRecord) {
 		r.Current, r.Cut, r.LastStarted = set, 0, ""
 		r.Failed = slices.DeleteFunc(r.Failed, func(failed *wire.BackupSet) bool { return failed.Id == set.Id }) // which is being deleted
-		if set.Status == wire.BackupSet_CREATING && b.levels.allows(level.BackupCuts) {
+		if set.Status == wire.BackupSet_CREATING {
 			r.Cut = b.cuts.next()
 		}
 	})
@@ -166,9 +163,9 @@ func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupS
 // Schedule returns how the schedule stands, or nil if there has never been one.
 func (b *BackupSets) Schedule() *wire.BackupSchedule { return b.record.Schedule }
 
-// EnsureSchedule starts one at that date if there is none, and the cluster's level allows that.
+// EnsureSchedule starts one at that date if there is none.
 func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) {
-	if b.record.Schedule == nil && b.levels.Require(now, level.BackupSets) == nil {
+	if b.record.Schedule == nil {
 		b.update(func(r *wire.BackupSetRecord) { r.Schedule = &wire.BackupSchedule{Id: id, GoodMs: dateMs} })
 	}
 }
@@ -177,7 +174,7 @@ func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) 
 // so that the catalog may be a copy of one that is still in use.
 func (b *BackupSets) MoveSchedule(controls []string) (elsewhere bool) {
 	before := b.record.Schedule.GetControls()
-	if b.record.Schedule == nil || slices.Equal(before, controls) || !b.levels.allows(level.ScheduleHomes) {
+	if b.record.Schedule == nil || slices.Equal(before, controls) {
 		return false
 	}
 	b.update(func(r *wire.BackupSetRecord) { r.Schedule.Controls = controls })
