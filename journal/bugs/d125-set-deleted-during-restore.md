@@ -10,7 +10,7 @@
 
 A tester found that the first fix held a restore up for minutes if the store left writes unanswered. Each now gets 5 s (`TestARestoreEndsThoughTheStoreLeavesWritesUnanswered`).
 
-**What is left.** The store has no locks. A deletion that comes in the instant before a restore is announced, or between two tables of a `restore-all` while none is loading, is accepted. The age is judged by the store's clock against control's.
+**What is left.** The store has no locks. A deletion that comes in the instant before a restore is announced, or between two tables of a `restore-all` while none is loading, is accepted. The age was judged by the store's clock against control's, which was [D342](d342-slow-store-clock-deletes-a-backup.md).
 
 **Cost.** A restore writes a file each minute, and one that dies blocks deletion for ten minutes.
 

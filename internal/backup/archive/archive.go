@@ -4,7 +4,7 @@
 //	data/ID/NAME      the manifest, and the files of items and of request IDs that it lists
 //	sets/ID           the summary of a wire.BackupSet, whose list is under data/ID
 //	restoring/DATE    random bytes, which change while a cluster restores from the scheduled set of that date
-//	restores/ID.JOB   empty, and written anew each minute while a cluster restores that backup
+//	restores/ID.JOB   random bytes, which change each minute while a cluster restores that backup
 //	deleted/ID        empty: the backup has been deleted, whatever a late writer does
 //	USED              empty: a backup has been published here
 //

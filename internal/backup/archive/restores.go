@@ -2,10 +2,11 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"strings"
-	"time"
 
 	"heatsink/internal/data/keyspace"
 )
@@ -22,7 +23,7 @@ func (r Restore) name() string { return restoresFolder + "/" + r.Backup + "." + 
 
 // Announce says that a restore is under way, or still is.
 func (a *Archive) Announce(ctx context.Context, r Restore) error {
-	return a.bucket.Put(ctx, r.name(), nil)
+	return a.bucket.Put(ctx, r.name(), []byte(rand.Text()))
 }
 
 // Withdraw says that it has ended.
@@ -30,12 +31,14 @@ func (a *Archive) Withdraw(ctx context.Context, r Restore) error {
 	return a.bucket.Delete(ctx, r.name())
 }
 
-// Restores returns those of the wanted ones that have been announced since a date, by the store's clock.
-func (a *Archive) Restores(ctx context.Context, since time.Time, wanted func(Restore) bool) (live []Restore, _ error) {
+// Restores returns the wanted ones that have been announced, each with a text that changes whenever it is announced again.
+// The store's dates only serve as that, for the empty notices of release 0.4. They say nothing of a notice's age, since its clock may be wrong.
+func (a *Archive) Restores(ctx context.Context, wanted func(Restore) bool) (map[Restore]string, error) {
 	found, err := a.bucket.List(ctx, restoresFolder)
 	if err != nil {
 		return nil, err
 	}
+	notices := map[Restore]string{}
 	for name := range found {
 		backup, job, _ := strings.Cut(strings.TrimPrefix(name, restoresFolder+"/"), ".")
 		id, err := keyspace.Parse(job)
@@ -43,13 +46,22 @@ func (a *Archive) Restores(ctx context.Context, since time.Time, wanted func(Res
 		if err != nil || !wanted(r) {
 			continue
 		}
-		switch at, err := a.bucket.Modified(ctx, name); {
+		switch notice, err := a.notice(ctx, name); {
 		case errors.Is(err, fs.ErrNotExist): // it has just ended
 		case err != nil:
 			return nil, err
-		case at.After(since):
-			live = append(live, r)
+		default:
+			notices[r] = notice
 		}
 	}
-	return live, nil
+	return notices, nil
+}
+
+func (a *Archive) notice(ctx context.Context, name string) (string, error) {
+	data, err := a.bucket.Get(ctx, name)
+	if err != nil || len(data) > 0 {
+		return string(data), err
+	}
+	at, err := a.bucket.Modified(ctx, name)
+	return fmt.Sprint(at.UnixNano()), err
 }

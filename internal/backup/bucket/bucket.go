@@ -19,7 +19,8 @@ type Bucket interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Get fails with fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)
-	// Modified returns when the object was put, by the store's clock. That may be rounded down to the second.
+	// Modified returns when the object was put, by the store's clock. That may be rounded down to the second,
+	// and may be far from any other clock: it tells that an object has changed, and never how old it is.
 	Modified(ctx context.Context, name string) (time.Time, error)
 	// List returns the size of every object under the folder, however deep, by its full name.
 	List(ctx context.Context, folder string) (map[string]int64, error)

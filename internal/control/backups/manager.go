@@ -58,6 +58,7 @@ type Manager struct {
 	// The restores that are looking at a backup, and have no job yet to keep it from being deleted.
 	starting map[backupKey]int
 	marks    map[string]*ownMark // by a set's date
+	notices  map[archive.Restore]seenMark
 }
 
 type backupKey struct{ table, id string }
@@ -80,7 +81,7 @@ func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
 	return &Manager{
 		store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1),
-		running: map[uint64]*run{}, starting: map[backupKey]int{}, marks: map[string]*ownMark{},
+		running: map[uint64]*run{}, starting: map[backupKey]int{}, marks: map[string]*ownMark{}, notices: map[archive.Restore]seenMark{},
 	}
 }
 
@@ -88,6 +89,9 @@ func NewManager(store *Store, decide Decide, dial func(address string) (wire.Bac
 func (m *Manager) Run(ctx context.Context) {
 	var runs sync.WaitGroup
 	defer runs.Wait()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	runs.Go(func() { m.watchRestores(watching) })
 	for {
 		m.forgetEnded() // first, or the jobs might be from before a run's last commit
 		jobs, err := m.jobs(ctx)

@@ -18,7 +18,7 @@ import (
 
 // Clusters that share a store know of each other's restores only through it. A restore is announced there while it runs, which
 // holds off people's deletions. It also changes its set's mark, which holds off a schedule's for restoreGrace after it has ended.
-// It goes on without either, since the store may be read-only or full.
+// It goes on without either, since the store may be read-only or full. Both are timed by whoever would delete, on its own monotonic clock.
 
 // noticeTimeout bounds each of those writes, for a store that serves reads and leaves writes unanswered.
 const noticeTimeout = 5 * time.Second
@@ -51,20 +51,55 @@ func (m *Manager) announcing(ctx context.Context, job *wire.BackupJob, work func
 	return err
 }
 
-// checkNotRestoredElsewhere fails if another cluster is restoring one of the backups. One that has been silent for long is taken for lost.
+// checkNotRestoredElsewhere fails if another cluster is restoring one of the backups.
 func (m *Manager) checkNotRestoredElsewhere(ctx context.Context, among func(backup string) bool) error {
 	own, err := m.jobs(ctx)
 	if err != nil {
 		return err
 	}
-	others, err := m.store.Restores(ctx, time.Now().Add(-patience), func(r archive.Restore) bool {
+	others, err := m.liveRestores(ctx, func(r archive.Restore) bool {
 		return among(r.Backup) && !slices.ContainsFunc(own, func(job *wire.BackupJob) bool { return job.Id == r.Job })
 	})
 	if len(others) > 0 {
 		return status.Errorf(codes.FailedPrecondition, "another cluster is restoring a table from backup %s: wait for that, or delete the table there. "+
-			"If that cluster is gone, try again in %v", others[0].Backup, patience)
+			"If that cluster is gone, try again in %v", others[0].Backup, patience+markEvery)
 	}
 	return storeFailure(err)
+}
+
+// liveRestores returns those of the wanted ones that may be under way. One is taken for lost only once this process has seen
+// its notice stand unchanged for long. That notice is then withdrawn, so that no successor has to wait again.
+func (m *Manager) liveRestores(ctx context.Context, wanted func(archive.Restore) bool) (live []archive.Restore, _ error) {
+	asked := time.Now() // and not later, or a pause of this process would pass for the restore's silence
+	notices, err := m.store.Restores(ctx, wanted)
+	if err != nil {
+		return nil, err
+	}
+	var lost []archive.Restore
+	m.mu.Lock()
+	maps.DeleteFunc(m.notices, func(r archive.Restore, seen seenMark) bool { return wanted(r) && seen.mark != notices[r] })
+	for r, notice := range notices {
+		if _, seen := m.notices[r]; !seen {
+			m.notices[r] = seenMark{notice, time.Now()}
+		}
+		if asked.Sub(m.notices[r].since) < patience {
+			live = append(live, r)
+		} else {
+			lost = append(lost, r)
+		}
+	}
+	m.mu.Unlock()
+	for _, r := range lost {
+		_ = briefly(ctx, m.store.Withdraw, r) // or else it stays lost
+	}
+	return live, nil
+}
+
+// watchRestores looks at the notices until the term ends, so that a lost cluster's have run out by the time that someone deletes their backups.
+func (m *Manager) watchRestores(ctx context.Context) {
+	for m.store != nil && wait.For(ctx, markEvery) {
+		_, _ = m.liveRestores(ctx, func(archive.Restore) bool { return true }) // a deletion looks again, and reports any failure
+	}
 }
 
 // An ownMark is what this manager has done about one set's mark.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/backup/archive"
 	"heatsink/internal/backup/bucket/buckettest"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/data/keyspace"
@@ -58,8 +59,7 @@ func TestNothingIsDeletedWhileAnotherClusterRestoresIt(t *testing.T) {
 					c.Fatalf("deleting the set: %v; deleting the backup: %v", ofSet, ofBackup)
 				}
 				if lost {
-					announced, _ := filepath.Glob(c.inStore("restores/*"))
-					c.check(os.Chtimes(announced[0], time.Time{}, time.Now().Add(-patience-time.Second)))
+					time.Sleep(patience)
 				} else {
 					other.finishThroughElections("restore")
 				}
@@ -210,4 +210,41 @@ func TestARestoreThatCannotAnnounceItselfStopsIfItsBackupIsDeleted(t *testing.T)
 			}
 		})
 	})
+}
+
+// D342. A notice of release 0.4 is empty, so only its date changes.
+func TestNoStoresClockDecidesWhetherARestoreIsUnderWay(t *testing.T) {
+	for _, ahead := range []time.Duration{-11 * time.Minute, -400 * day, 0, 400 * day} {
+		for _, empty := range []bool{false, true} {
+			withSets(t, Schedule{}, func(c *setCluster) {
+				name := c.startBackup()
+				c.finishThroughElections("backup")
+				announce := func() {
+					c.check(c.store.Announce(c.Context(), archive.Restore{Backup: name.Id, Job: 7}))
+					path := c.inStore("restores/" + name.Id + "." + keyspace.Format(7))
+					if empty {
+						c.check(os.Truncate(path, 0))
+					}
+					c.check(os.Chtimes(path, time.Time{}, time.Now().Add(ahead)))
+				}
+				deletion := func(m *Manager) error {
+					_, err := m.Delete(c.Context(), c.origin(), &wire.BackupDeletion{Table: name.Table, Id: name.Id})
+					return err
+				}
+				c.term(func(m *Manager) {
+					time.Sleep(time.Second) // so that this never coincides with the manager's own look
+					for minute := range 30 {
+						announce()
+						if err := deletion(m); status.Code(err) != codes.FailedPrecondition {
+							c.Fatalf("with the store's clock ahead by %v, after %d minutes of the restore: %v", ahead, minute, err)
+						}
+						time.Sleep(markEvery)
+					}
+					announce() // and its cluster is lost
+					time.Sleep(patience + markEvery)
+				})
+				c.term(func(m *Manager) { c.check(deletion(m)) })
+			})
+		}
+	}
 }
