@@ -270,6 +270,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | a limit |
 | [D341](d341-a-deposed-publisher-deletes-files.md) | a deposed control process could destroy a backup that its successor had written again | fixed |
 | [D342](d342-slow-store-clock-deletes-a-backup.md) | if the store's clock was slow, a backup could be deleted under another cluster's restore | fixed |
+| [D343](d343-a-set-is-complete-without-a-backup.md) | a set was still listed as complete once one of its backups had been deleted | fixed |
 | [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | fixed |
 | [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
 | [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | **partly open** |

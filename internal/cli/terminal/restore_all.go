@@ -53,7 +53,7 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 	}
 	tally := &restoreTally{all: len(set.saved), progress: rate.Sometimes{Interval: progressEvery}}
 	for _, table := range set.missed {
-		tally.end(table, errors.New("it could not be backed up when this set was made. Restore it from another"))
+		tally.end(table, errors.New("it could not be backed up when this set was made, or its backup has been deleted. Restore it from another"))
 	}
 	c.starting = semaphore.NewWeighted(startsAtOnce)
 	var restores errgroup.Group

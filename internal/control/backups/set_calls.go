@@ -135,7 +135,11 @@ func (s *Sets) Describe(ctx context.Context, id string, from uint32) (*wire.Back
 	if err != nil || !restorable(set) {
 		return page, err
 	}
-	members, err := s.m.store.Members(ctx, set)
+	existing, err := s.m.existingBackups(ctx)
+	if err != nil {
+		return nil, storeFailure(err)
+	}
+	members, err := s.m.recount(ctx, set, existing)
 	if page.Members = members[min(int(from), len(members)):]; len(page.Members) > membersInPage {
 		page.Members, page.Next = page.Members[:membersInPage], from+membersInPage
 	}
@@ -162,6 +166,9 @@ func (s *Sets) List(ctx context.Context) ([]*wire.BackupSet, error) {
 		}
 		return err
 	})
+	if err == nil {
+		err = storeFailure(s.m.recountAll(ctx, sets))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -293,4 +294,36 @@ func TestWhichSetsHaveExpired(t *testing.T) {
 			t.Errorf("%v: these have expired: %v", c, got)
 		}
 	}
+}
+
+// D343.
+func TestASetIsIncompleteOnceOneOfItsBackupsHasBeenDeleted(t *testing.T) {
+	withSets(t, Schedule{}, func(c *setCluster) {
+		c.elect(func(s *Sets) {
+			c.addTables(s, 1)
+			id := c.create(s)
+			want := func(status wire.BackupSet_Status, missed uint32, first wire.BackupSetMember_Outcome) {
+				t.Helper()
+				listed, err := s.List(c.Context())
+				c.check(err)
+				page, err := s.Describe(c.Context(), id, 0)
+				c.check(err)
+				if set := page.Set; !set.EqualVT(listed[0]) || set.Status != status || set.Missed != missed || set.Done != 2-missed || page.Members[0].Outcome != first {
+					t.Errorf("it is listed as %v, and described as %v", listed, page)
+				}
+			}
+			backup := c.firstBackup(c.after(s, 0)[0])
+			want(wire.BackupSet_AVAILABLE, 0, wire.BackupSetMember_SAVED)
+			_, err := s.m.Delete(c.Context(), c.origin(), &wire.BackupDeletion{Table: backup.Table, Id: backup.Id})
+			c.check(err)
+			want(wire.BackupSet_INCOMPLETE, 1, wire.BackupSetMember_MISSED) // whether or not the store has been told
+			set := c.after(s, 0)[0]
+			want(wire.BackupSet_INCOMPLETE, 1, wire.BackupSetMember_MISSED)
+
+			c.check(os.Remove(c.inStore("data/" + id + "/" + set.List.Name)))
+			if set := c.after(s, 0)[0]; set.Status != wire.BackupSet_DAMAGED {
+				t.Errorf("without its list, it is %v", set)
+			}
+		})
+	})
 }
