@@ -2,6 +2,19 @@
 
 One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../../docs/known-issues.md) say how to avoid those that are open.
 
+A label's letter is the kind of harm that was first seen, and its number only tells it from others:
+
+| letter | stands for |
+|---|---|
+| D | **data** that is lost, or a wrong answer |
+| H | a **hang** or a crash, or a majority that doesn't serve |
+| F | **fairness**: bystanders that are refused or wait, budgets and overload |
+| S | **security** |
+| K | a **known** issue of 0.3 that had no label yet, of any kind. No new bug gets this letter |
+
+The numbers have gaps, and two letters can share one. A label such as P60 is no bug, but a promise that [the independent check](../../e2e/promises/verdicts.go) numbers.
+The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade` is the last commit that has the others: `git show 539f7ade:experiments/…` prints one.
+
 **Lost data and wrong answers**
 
 | | what happened | state |
