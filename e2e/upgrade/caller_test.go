@@ -161,6 +161,11 @@ func (c caller) survey() Fields {
 			name := dig(index, "IndexName")
 			said[fmt.Sprint("items of ", table, " in ", name)] = c.pages(Fields{"TableName": table, "IndexName": name, "ConsistentRead": true})
 		}
+		indexes, _ = dig(said["DescribeTable "+table], "Table", "GlobalSecondaryIndexes").([]any)
+		for _, index := range indexes {
+			name := dig(index, "IndexName")
+			said[fmt.Sprint("items of ", table, " in ", name)] = c.pages(Fields{"TableName": table, "IndexName": name})
+		}
 	}
 	return said
 }

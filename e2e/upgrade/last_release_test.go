@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -17,12 +16,7 @@ func lastRelease(t *testing.T) string {
 	return clustertest.Release(t, releases[len(releases)-1].commit)
 }
 
-func TestAnUpgradeFromTheLastReleaseRefusesNothingAndCanBeTakenBack(t *testing.T) {
-	t.Parallel()
-	upgradeRefusingNothing(t, lastRelease(t), site.wantFinished)
-}
-
-// Transactions may be cancelled for conflicts, so unlike the test above this one goes only by the promises.
+// Transactions may be cancelled for conflicts, so this test goes only by the promises.
 func TestTransactionsAndIndexesStayRightThroughAnUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	older := lastRelease(t)
@@ -35,8 +29,6 @@ func TestTransactionsAndIndexesStayRightThroughAnUpgradeFromTheLastRelease(t *te
 	keys := workload.Keys("trader", 24)
 	traders := workload.Crowd{Table: Table, Keys: keys, Rate: 30, Mix: workload.Trades}
 	traders.Bank = workload.Bank{Accounts: workload.Accounts(Table, keys), Partners: 3, Audited: true}
-	s.Under(t.Context(), []workload.Crowd{traders}, func(ctx context.Context) error {
-		return s.rollThereAndBack(ctx, site.wantFinished)
-	}, ladders, leagues, s.Splitter(2*time.Second))
+	s.Under(t.Context(), []workload.Crowd{traders}, s.rollThereAndBack, ladders, leagues, s.Splitter(2*time.Second))
 	Verdict(t, s.Rig)
 }

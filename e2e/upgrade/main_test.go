@@ -31,12 +31,9 @@ type site struct {
 }
 
 // olderBuild returns this source, built to support one level less: it treats that level's fields as unknown.
-func olderBuild(t *testing.T) string { return buildWithout(t, level.Newest) }
-
-// buildWithout returns this source, built to support only the levels before a feature's.
-func buildWithout(t *testing.T, feature level.Level) string {
-	flag := fmt.Sprintf("-ldflags=-X heatsink/internal/sys/level.newest=%d", feature-1)
-	return clustertest.Program(t, clustertest.Build{Name: fmt.Sprint("level-", feature-1), Flags: []string{flag}, Raced: clustertest.Raced()})
+func olderBuild(t *testing.T) string {
+	flag := fmt.Sprintf("-ldflags=-X heatsink/internal/sys/level.newest=%d", level.Newest-1)
+	return clustertest.Program(t, clustertest.Build{Name: fmt.Sprint("level-", level.Newest-1), Flags: []string{flag}, Raced: clustertest.Raced()})
 }
 
 func start(t *testing.T, older string, cfg cluster.Config, partitions int) site {
@@ -125,12 +122,16 @@ func (s site) wantObstacle(ctx context.Context, reason string) error {
 // wantStop waits for a member that is too old to stop by itself, and to say why.
 func (s site) wantStop(m *cluster.Member) {
 	s.t.Helper()
+	s.wantStopSaying(m, fmt.Sprintf("upgraded to level %d, and this build supports levels up to %d", level.Newest, level.Newest-1))
+}
+
+func (s site) wantStopSaying(m *cluster.Member, why string) {
+	s.t.Helper()
 	select {
 	case <-m.Done():
 	case <-Patiently(s.t).Done():
 		s.t.Fatalf("%s runs on, though it doesn't support the cluster's level", m.Name)
 	}
-	why := fmt.Sprintf("upgraded to level %d, and this build supports levels up to %d", level.Newest, level.Newest-1)
 	if err := m.Crashed(); err == nil || !strings.Contains(m.LogTail(3), why) || !strings.Contains(err.Error(), "exit status 1") {
 		s.t.Errorf("%s doesn't say %q: %v", m.Name, why, err)
 	}

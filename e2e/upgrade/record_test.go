@@ -16,7 +16,6 @@ import (
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/trap"
-	"heatsink/internal/sys/level"
 )
 
 var recordWith = flag.String("record", "", "an earlier build's program, with which to record its fixture first: see testdata/record.sh")
@@ -76,6 +75,7 @@ type answers struct {
 	BackedUp       []any // its items
 	Guest, Revoked [2]string
 	AddedOnce      any // the answer to addOnce
+	Cancelled      any // from level 4 on: the reasons for which the second of joinings was cancelled
 }
 
 const answersFile = "answers.json"
@@ -109,7 +109,7 @@ func (r release) populate(t *testing.T, c *cluster.Cluster, db caller) (a answer
 		"DeletionProtectionEnabled": true,
 		"Tags":                      []Fields{{"Key": "heatsink:partitions", "Value": "4"}, {"Key": "heatsink:reshape", "Value": "off"}, {"Key": "team", "Value": "blue"}},
 	}
-	if r.level >= level.LocalIndexes {
+	if r.level >= 2 {
 		saves["AttributeDefinitions"] = append(saves["AttributeDefinitions"].([]Fields), Fields{"AttributeName": "expires", "AttributeType": "N"})
 		saves["LocalSecondaryIndexes"] = []Fields{{"IndexName": "by-expiry", "KeySchema": sortedBy("expires"), "Projection": Fields{"ProjectionType": "ALL"}}}
 	}
@@ -146,8 +146,42 @@ func (r release) populate(t *testing.T, c *cluster.Cluster, db caller) (a answer
 		*key = [2]string{dig(made, "AccessKey", "AccessKeyId").(string), dig(made, "AccessKey", "SecretAccessKey").(string)}
 	}
 	db.must("Heatsink.RevokeAccessKey", Fields{"AccessKeyId": a.Revoked[0]})
+	if r.level >= 4 {
+		a.Cancelled = populateGuilds(db)
+	}
 	a.Said = db.survey()
 	return a
+}
+
+// joining is a transaction that adds members to a guild, unless one of them has joined before.
+func joining(token string, members ...string) Fields {
+	var items []Fields
+	for _, member := range members {
+		items = append(items, Fields{"Put": Fields{
+			"TableName": "members", "Item": Fields{"id": Fields{"S": member}, "guild": Fields{"S": token}},
+			"ConditionExpression": "attribute_not_exists(id)", "ReturnValuesOnConditionCheckFailure": "ALL_OLD",
+		}})
+	}
+	return Fields{"ClientRequestToken": token, "TransactItems": items}
+}
+
+var joinings = []Fields{joining("red", "ann", "bob", "cy"), joining("blue", "dee", "bob")}
+
+// populateGuilds leaves a global index, a commit and a cancellation, and returns that one's reasons.
+func populateGuilds(db caller) any {
+	db.create("members", Fields{
+		"AttributeDefinitions": []Fields{{"AttributeName": "id", "AttributeType": "S"}, {"AttributeName": "guild", "AttributeType": "S"}},
+		"KeySchema":            []Fields{{"AttributeName": "id", "KeyType": "HASH"}},
+		"BillingMode":          "PAY_PER_REQUEST", "Tags": []Fields{{"Key": "heatsink:partitions", "Value": "4"}, {"Key": "heatsink:reshape", "Value": "off"}},
+		"GlobalSecondaryIndexes": []Fields{{
+			"IndexName": "by-guild", "KeySchema": []Fields{{"AttributeName": "guild", "KeyType": "HASH"}}, "Projection": Fields{"ProjectionType": "ALL"},
+		}},
+	})
+	db.must("TransactWriteItems", joinings[0])
+	cancelled, _ := db.call("TransactWriteItems", joinings[1])
+	db.must("DeleteItem", Fields{"TableName": "members", "Key": Fields{"id": Fields{"S": "bob"}}}) // so a second run of either would show
+	db.await("Scan", Fields{"TableName": "members", "IndexName": "by-guild"}, 2.0, "Count")
+	return dig(cancelled, "CancellationReasons")
 }
 
 func sortedBy(attribute string) []Fields {

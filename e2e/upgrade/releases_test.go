@@ -32,13 +32,16 @@ type release struct {
 	level    level.Level // zero before there were any
 }
 
+const release03 = "abcc0f6f"
+
 var releases = []release{
 	{"d4b09e7", 7400, 1, false, 0}, // 0.1
 	{"c80e2ca", 7450, 1, true, 0},  // 0.2
 	{"8412c88", 7500, 1, true, 0},  // 0.2, with wire version 3
 	{"2ebfe65", 7550, 3, true, 0},  // the last build without levels
 	{"6f839f66", 7600, 1, true, 2},
-	{"abcc0f6f", 7650, 1, true, 3}, // 0.3
+	{release03, 7650, 1, true, 3},
+	{"539f7ade", 7700, 3, true, 4}, // 0.4
 }
 
 func (r release) fixture() string { return filepath.Join("testdata", r.commit+".zip") }
@@ -125,6 +128,11 @@ func TestTheFoldersSecretsAndBackupsOfEarlierReleasesOpenWhole(t *testing.T) {
 		}
 
 		want("a write that is sent again", was.AddedOnce, db.under("once").must("UpdateItem", addOnce))
+		if r.level >= 4 {
+			db.must("TransactWriteItems", joinings[0])
+			cancelled, _ := db.call("TransactWriteItems", joinings[1])
+			want("a cancelled transaction that is sent again", was.Cancelled, dig(cancelled, "CancellationReasons"))
+		}
 		want("", was.Said, db.survey())
 		want("items of a guest", was.Said["items of sessions"], db.as(was.Guest).scan("sessions"))
 		if _, failure := db.as(was.Revoked).call("Scan", Fields{"TableName": "sessions"}); !strings.HasSuffix(failure, "UnrecognizedClientException") {
@@ -132,7 +140,7 @@ func TestTheFoldersSecretsAndBackupsOfEarlierReleasesOpenWhole(t *testing.T) {
 		}
 		db.restore(was.Backup, "restored-later")
 		want("items of the backup", was.BackedUp, db.scan("restored-later"))
-		if r.level != 0 { // a cluster that has a level keeps it until an operator finishes the upgrade
+		if r.level >= level.Oldest { // such a cluster keeps its level until an operator finishes the upgrade
 			db.await("Heatsink.DescribeUpgrade", Fields{}, float64(r.level), "Level")
 			db.finishUpgrade()
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -33,25 +32,16 @@ func (s site) zone(n int) (members []*cluster.Member) {
 	return members
 }
 
-func TestAnUpgradeUnderLoadRefusesNothingAndCanBeTakenBack(t *testing.T) {
+func TestAnUpgradeFromTheLastReleaseRefusesNothingAndCanBeTakenBack(t *testing.T) {
 	t.Parallel()
-	upgradeRefusingNothing(t, buildWithout(t, level.Transactions), site.wantFeatures)
-}
-
-// A finishCheck looks at a cluster whose members all run the newer build, before and after the upgrade is finished.
-type finishCheck func(s site, ctx context.Context, finished bool) error
-
-func upgradeRefusingNothing(t *testing.T, older string, check finishCheck) {
-	s := start(t, older, cluster.Config{Controls: 3, Nodes: 6, Backups: "file://" + t.TempDir()}, 12)
-	s.Under(t.Context(), Crowd(workload.Keys("player", 500), Size(100.0, 2000), workload.Sessions), func(ctx context.Context) error {
-		return s.rollThereAndBack(ctx, check)
-	})
+	s := start(t, lastRelease(t), cluster.Config{Controls: 3, Nodes: 6, Backups: "file://" + t.TempDir()}, 12)
+	s.Under(t.Context(), Crowd(workload.Keys("player", 500), Size(100.0, 2000), workload.Sessions), s.rollThereAndBack)
 	Verdict(t, s.Rig)
 	wantAllServed(t, s.History())
 }
 
 // rollThereAndBack upgrades one zone at a time, with a crash on the way, and takes that back. Then it upgrades for good.
-func (s site) rollThereAndBack(ctx context.Context, check finishCheck) error {
+func (s site) rollThereAndBack(ctx context.Context) error {
 	splits := 0
 	roll := func(program string, zones ...int) error {
 		for _, n := range zones {
@@ -67,11 +57,11 @@ func (s site) rollThereAndBack(ctx context.Context, check finishCheck) error {
 		func() error { return s.wantObstacle(ctx, "upgrade it") },
 		func() error { return s.killLeader(ctx) },
 		func() error { return roll(s.newer, 2) },
-		func() error { return check(s, ctx, false) },
+		func() error { return s.wantFinished(false) },
 		func() error { return roll(s.older, 2, 1, 0) },
 		func() error { return roll(s.newer, 0, 1, 2) },
 		func() error { return s.finish(ctx) },
-		func() error { return check(s, ctx, true) },
+		func() error { return s.wantFinished(true) },
 	} {
 		if err := step(); err != nil {
 			return fmt.Errorf("step %d: %w", i+1, err)
@@ -103,31 +93,7 @@ func wantAllServed(t *testing.T, h *history.History) {
 	}
 }
 
-// features are calls that need level 3.
-var features = map[string]Fields{
-	client.Dynamo + "TagResource": {"ResourceArn": "arn:aws:dynamodb:local:000000000000:table/" + Table, "Tags": []Fields{{"Key": "heatsink:combine-writes", "Value": "on"}}},
-	client.Dynamo + "UpdateTable": client.Index{Name: "by-guild", PartitionKey: "guild"}.Creation(Table, 100, 100),
-
-	client.Dynamo + "TransactGetItems":   {"TransactItems": []Fields{{"Get": nobody}}},
-	client.Dynamo + "TransactWriteItems": {"TransactItems": []Fields{{"Delete": nobody}}},
-
-	client.Operator + "CreateBackupSet": {"BackupName": "all"},
-}
-
-var nobody = Fields{"TableName": Table, "Key": Fields{"pk": Fields{"S": "nobody"}}}
-
-// wantFeatures makes each of those calls, which must work, or else say what the operator has to do.
-func (s site) wantFeatures(ctx context.Context, on bool) error {
-	for target, in := range features {
-		err := s.Operator.Call(ctx, target, in, nil)
-		if on && err != nil || !on && !strings.Contains(fmt.Sprint(err), "heatsink upgrade --finish") {
-			return fmt.Errorf("%s, with the upgrade finished: %t: %v", target, on, err)
-		}
-	}
-	return s.wantFinished(ctx, on)
-}
-
-func (s site) wantFinished(_ context.Context, finished bool) error {
+func (s site) wantFinished(finished bool) error {
 	u, err := s.describe()
 	if err == nil && (level.Level(u.Level) == level.Newest) != finished {
 		err = fmt.Errorf("the cluster is at level %d", u.Level)

@@ -28,6 +28,9 @@ var stragglers = rate.Sometimes{Interval: 10 * time.Second}
 
 // tooOld reports whether a process doesn't support the cluster's level. It is then told that level, on which it stops, and is given nothing to do.
 func (s *service) tooOld(address string, theirs *wire.Levels) bool {
+	if !s.level.HearMember(address, theirs) {
+		return true
+	}
 	err := s.level.Meet(0, level.Level(theirs.GetNewest()))
 	if err != nil {
 		stragglers.Do(func() { slog.Warn("turned a process away", "address", address, "err", err) })

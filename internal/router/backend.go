@@ -64,6 +64,9 @@ func (b *backend) watch(ctx context.Context) {
 			WantsTime: hurried || !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked), RememberedMs: remembered.Ms(asked),
 		}
 		changes, err := b.poll(ctx, request)
+		if err == nil { // if this fails, the next report to control stops the router. It must serve nothing meanwhile
+			err = b.gate.MayJoin(level.Level(changes.Level))
+		}
 		if hurried = err == errKeyDoubted; hurried {
 			continue
 		} else if err != nil {

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -34,7 +36,7 @@ type LevelKeeper struct {
 func KeepLevel(folder Folder) *LevelKeeper {
 	k := &LevelKeeper{Gate: level.NewGate(0), folder: folder, outgrown: make(chan error, 1)}
 	if folder != nil {
-		k.marked.Store(uint32(folder.Level()))
+		k.marked.Store(uint32(level.OfStored(folder.Level())))
 		k.Hear(k.marked.Load())
 	}
 	return k
@@ -55,19 +57,34 @@ func (k *LevelKeeper) Report() *wire.Levels {
 
 // Hear takes the level in one of control's answers, and reports whether the process may go on.
 func (k *LevelKeeper) Hear(l uint32) bool {
-	err := k.Raise(level.Level(l))
-	k.StopIfUnknown(err)
-	return err == nil
+	return k.goesOn(cmp.Or(k.MayJoin(level.Level(l)), k.Raise(level.Level(l))))
+}
+
+// HearMember takes the levels in a member's report to control, and reports whether control may go on.
+func (k *LevelKeeper) HearMember(address string, theirs *wire.Levels) bool {
+	err := k.MayJoin(level.Level(theirs.GetCurrent()))
+	if err != nil {
+		err = fmt.Errorf("%s has reported: %w", address, err)
+	}
+	return k.goesOn(err)
 }
 
 // StopIfUnknown has the process stop, if the error is a level.ErrUnknown.
 func (k *LevelKeeper) StopIfUnknown(err error) {
 	if errors.Is(err, level.ErrUnknown) {
+		k.goesOn(err)
+	}
+}
+
+// goesOn has the process stop, if there is a reason.
+func (k *LevelKeeper) goesOn(reason error) bool {
+	if reason != nil {
 		select {
-		case k.outgrown <- err:
+		case k.outgrown <- reason:
 		default:
 		}
 	}
+	return reason == nil
 }
 
 // Outgrown delivers the reason why the process must stop, to one receiver.

@@ -20,7 +20,7 @@ const maxObstacles = 5
 // Levels holds the cluster's level (package level), and raises it in three ways.
 //
 //   - An operator finishes an upgrade, once every member is up and supports the level.
-//   - A cluster that has never had a level takes the newest that the members which are up all support.
+//   - A cluster that has no level, since it is new or was stopped below level.Oldest, takes the newest that the members which are up all support.
 //   - A catalog that has gone back to an old copy, or was lost, takes the level with which members' folders are marked.
 type Levels struct {
 	current level.Level
@@ -160,6 +160,6 @@ func (ls *Levels) load(value []byte) error {
 	if err := record.UnmarshalVT(value); err != nil {
 		return err
 	}
-	ls.current = max(ls.current, level.Level(record.Level))
+	ls.current = max(ls.current, level.OfStored(level.Level(record.Level)))
 	return level.Supported(ls.current)
 }

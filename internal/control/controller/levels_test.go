@@ -71,6 +71,17 @@ func TestAClusterWithNoLevelTakesTheNewestThatAllSupport(t *testing.T) {
 	}
 }
 
+func TestAStoppedClusterBelowTheOldestLevelTakesTheNewest(t *testing.T) {
+	stored, _ := (&wire.ClusterLevel{Level: uint32(level.Oldest - 1)}).MarshalVT()
+	u := &upgrade{records: map[string][]byte{levelKey: stored}}
+	if err := u.open(); err != nil || u.hear() != 0 {
+		t.Fatalf("before it has heard of a node, it is at level %d: %v", u.hear(), err)
+	}
+	if got := u.hear(levels(0, level.Newest)); got != level.Newest {
+		t.Errorf("it took level %d", got)
+	}
+}
+
 func TestANewClusterHasItsLevelByItsFirstTable(t *testing.T) {
 	w := newWorld(t, 3)
 	w.cfg.Level, w.catalog = level.NewGate(0), map[string][]byte{}

@@ -44,23 +44,37 @@ func (g *Gate) Reached(l Level) <-chan struct{} {
 	return g.reached[l]
 }
 
-// Raise takes word that the cluster has reached a level. It fails if this build doesn't support that.
+// Raise takes word that the cluster has reached a level. It fails if this build is too old for that, and ignores one below Oldest.
 func (g *Gate) Raise(to Level) error {
 	if err := Supported(to); err != nil {
 		return err
 	}
-	for at := g.Level(); at < to; at = g.Level() {
-		if g.level.CompareAndSwap(uint32(at), uint32(at+1)) {
-			close(g.reached[at+1])
+	for at := g.Level(); at < OfStored(to); at = g.Level() {
+		if g.level.CompareAndSwap(uint32(at), uint32(to)) {
+			for _, reached := range g.reached[at+1 : to+1] {
+				close(reached)
+			}
 		}
 	}
 	return nil
 }
 
+// MayJoin fails if another process runs below Oldest, and this one has yet to hear of a level.
+// Once it has, the other is only a straggler, or has an old catalog.
+func (g *Gate) MayJoin(theirs Level) error {
+	if g.Level() != 0 {
+		return nil
+	}
+	return checkRunning(theirs)
+}
+
 // Meet comes before a request from a process that is at one level, and supports up to another, which is zero if it doesn't say.
 // It fails if either of the two is too old for the other. Otherwise the gate now allows whatever the request may hold.
 func (g *Gate) Meet(theirs, theirNewest Level) error {
-	if ours := g.Level(); theirNewest != 0 && theirNewest < ours {
+	if err := checkRunning(theirs); err != nil {
+		return err
+	}
+	if ours := max(g.Level(), Oldest); theirNewest != 0 && theirNewest < ours {
 		return fmt.Errorf("the cluster has been upgraded to level %d, and the caller supports levels up to %d: upgrade it", ours, theirNewest)
 	}
 	return g.Raise(theirs)

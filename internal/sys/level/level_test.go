@@ -2,6 +2,8 @@ package level
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -41,6 +43,9 @@ func TestProcessesMeetUnlessOneIsTooOld(t *testing.T) {
 		{Oldest, Oldest, Newest + 1, Oldest, true},
 		{Oldest, Newest, Newest, Newest, true},
 		{Newest, 0, Newest, Newest, true},
+		{0, Oldest - 1, Oldest, 0, false},
+		{0, 0, Oldest - 1, 0, false},
+		{Oldest, Oldest - 1, Oldest, Oldest, false},
 		{Newest, Oldest, Oldest, Newest, false},
 		{Oldest, Newest + 1, Newest + 1, Oldest, false},
 	} {
@@ -48,6 +53,19 @@ func TestProcessesMeetUnlessOneIsTooOld(t *testing.T) {
 		if err := g.Meet(c.theirs, c.theirNewest); (err == nil) != c.ok || g.Level() != c.after {
 			t.Errorf("%+v: at level %d: %v", c, g.Level(), err)
 		}
+	}
+}
+
+func TestALevelBelowTheOldestIsNoneIfStoredAndAnObstacleIfHeard(t *testing.T) {
+	g := NewGate(Oldest - 1)
+	if g.Level() != 0 {
+		t.Errorf("it is at level %d", g.Level())
+	}
+	if err := g.MayJoin(Oldest - 1); !strings.Contains(fmt.Sprint(err), "release 0.4 and run \"heatsink upgrade --finish\"") {
+		t.Errorf("it may join: %v", err)
+	}
+	if err := errors.Join(g.MayJoin(0), g.MayJoin(Oldest), NewGate(Oldest).MayJoin(Oldest-1)); err != nil {
+		t.Error(err)
 	}
 }
 

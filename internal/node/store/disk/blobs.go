@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,8 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"heatsink/internal/sys/level"
 )
 
 // Large values are kept in blob files, and the tables hold only their places. A compaction then moves keys and leaves
@@ -55,21 +52,9 @@ func rewritesAreBehind(m *pebble.Metrics) bool {
 	return float64(m.BlobFiles.ValueSize-m.BlobFiles.ReferencedValueSize) > 1.5*roomyGarbage*float64(m.BlobFiles.ValueSize)
 }
 
-// separateValues moves the store to the format that has blob files, once the cluster can no longer go back to a release without it.
-// Nothing is rewritten: old tables stay as they are until compactions come to them.
-func (e blobs) separateValues(ctx context.Context) {
-	raise := func() { e.check(e.db.RatchetFormatMajorVersion(pebble.FormatValueSeparation)) }
-	if e.options.Level.Allows(level.SeparatedValues) {
-		raise()
-		return
-	}
-	e.background.Go(func() {
-		select {
-		case <-e.options.Level.Reached(level.SeparatedValues):
-			raise()
-		case <-ctx.Done():
-		}
-	})
+// separateValues moves the store to the format that has blob files. Nothing is rewritten: old tables stay as they are until compactions come to them.
+func (e blobs) separateValues() {
+	e.check(e.db.RatchetFormatMajorVersion(pebble.FormatValueSeparation))
 }
 
 // checkSizes does for blob files what Pebble does for tables as it opens: each must be there, at its recorded size.

@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 // largeValue can't be compressed, and is different for each item and version.
@@ -72,26 +71,22 @@ func separatedStore(t *testing.T, items int) (files folder, id uint64) {
 	return files, e.ID()
 }
 
-func TestValuesAreSeparatedOnlyOnceTheClusterCanNotGoBack(t *testing.T) {
+func TestAStoreOfAnEarlierReleaseComesToSeparateItsValues(t *testing.T) {
 	const items = 200
-	fs, gate := vfs.NewCrashableMem(), level.NewGate(level.SeparatedValues-1)
-	o := options(fs)
-	o.Level = gate
-	e := open(t, o)
+	fs := vfs.NewCrashableMem()
+	e := open(t, optionsAt(withoutBlobs, fs))
 	writeEvery(e, 1, items, 0)
 	e.check(e.db.Flush())
 	if format, blobs := e.db.FormatMajorVersion(), blobsOf(copyFolder(t, fs)); format != pebble.FormatTableFormatV6 || len(blobs) > 0 {
 		t.Fatalf("before the upgrade it is in format %v, with %v", format, blobs)
 	}
-	e.check(gate.Raise(level.SeparatedValues))
-	await(t, "the new format", func() bool { return e.db.FormatMajorVersion() == pebble.FormatValueSeparation })
+	e = restartWithRing(t, e)
 	writeEvery(e, 2, items, 1)
 	compactItems(t, e)
 	if e.check(e.Close()); len(blobsOf(copyFolder(t, fs))) == 0 {
 		t.Error("after the upgrade no value was separated")
 	}
-	o.Level = level.NewGate(level.SeparatedValues - 1) // as when the folder's record of the level has been lost
-	again := open(t, o)
+	again := open(t, options(fs))
 	defer again.Close()
 	if !holds(again, items, secondIfEven) {
 		t.Error("items of the two formats did not come back")
@@ -100,14 +95,12 @@ func TestValuesAreSeparatedOnlyOnceTheClusterCanNotGoBack(t *testing.T) {
 
 func TestAPowerCutAtAnyPointOfTheUpgradeOrOfARewriteLosesNothing(t *testing.T) {
 	const items = 40
-	gate := level.NewGate(level.SeparatedValues - 1)
-	left := crashesDuringAt(t, gate, func(e *Engine) func() {
+	left := crashesDuringAt(t, withoutBlobs, func(e *Engine) func() {
 		writeEvery(e, 1, items, 2)
 		e.check(e.db.Flush())
 		writeEvery(e, 1, items, 0)
 		return func() {
-			e.check(gate.Raise(level.SeparatedValues))
-			await(t, "the new format", func() bool { return e.db.FormatMajorVersion() == pebble.FormatValueSeparation })
+			blobs{e}.separateValues()
 			compactItems(t, e)
 			writeEvery(e, 2, items, 1)
 			compactItems(t, e)
@@ -241,7 +234,7 @@ func TestDeletingAFewSeparatedItemsFreesAFullDisk(t *testing.T) {
 
 func TestCuttingALogReadsNoEntry(t *testing.T) {
 	var reads atomic.Int32
-	e := open(t, optionsAt(gateFor(".log"), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	e := open(t, optionsAt(eraOf(".log"), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && isBlob(op.Path) {
 			reads.Add(1)
 		}

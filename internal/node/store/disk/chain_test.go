@@ -15,7 +15,6 @@ import (
 
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 const dataDir = "/node/data/"
@@ -80,13 +79,13 @@ const steps = 14
 // live takes steps that go through several logs, flushes and ingestions. The store has a ring from one of them on.
 func live(t *testing.T, fs *vfs.MemFS, rng *rand.Rand, ringFrom uint64) life {
 	o := options(fs)
-	o.Cache, o.Level = 16<<20, level.NewGate(level.Ring-1)
+	o.Cache, o.leaveAt = 16<<20, withoutRing
 	e := open(t, o)
-	defer e.Close()
+	defer func() { e.Close() }()
 	l := life{id: e.ID()}
 	for i := range uint64(steps) {
 		if i == ringFrom {
-			raiseToRing(t, e)
+			e = restartWithRing(t, e)
 		}
 		key := store.Items.Key(i)
 		if rng.IntN(4) == 0 {
@@ -205,13 +204,12 @@ func TestAGapAmongUnchainedWritesIsNoticed(t *testing.T) {
 // The label is what shows that the first log is missing, and the migration changes it.
 func TestALostFirstLogLeavesNoHoleAfterAMigration(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	o := optionsAt(gateFor(".log"), fs)
+	o := options(fs)
 	o.Cache = 64 << 20
 	e := open(t, o)
-	for i := range uint64(8) { // enough for a second log, and too little for a flush
+	for i := range uint64(8) { // enough for a second memtable, and too little for a flush
 		e.put(store.Items.Key(i), make([]byte, 64<<10))
 	}
-	raiseToRing(t, e)
 	e.Close()
 	wantNewStore(t, options(copyFolder(t, fs).without("000002.log").disk(t)), e.ID())
 }
@@ -261,10 +259,10 @@ func TestAMixtureOfTwoMomentsLeavesNoHole(t *testing.T) {
 
 // BenchmarkCommit commits the four keys that a replica writes for one item, without a ring and with one.
 func BenchmarkCommit(b *testing.B) {
-	for _, at := range bothLogs {
-		b.Run(fmt.Sprint("level ", at), func(b *testing.B) {
+	for extension, at := range bothLogs {
+		b.Run(extension, func(b *testing.B) {
 			o := options(nil)
-			o.Dir, o.Cache, o.Level = b.TempDir(), 256<<20, level.NewGate(at)
+			o.Dir, o.Cache, o.leaveAt = b.TempDir(), 256<<20, at
 			e := open(b, o)
 			defer e.Close()
 			value := make([]byte, 100)

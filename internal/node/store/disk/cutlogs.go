@@ -51,7 +51,7 @@ func (c *cutLogs) take() []store.Span {
 }
 
 // freeLoop compacts cut logs away while the disk is full. It leaves an exhausted disk
-// alone, since a flush there could take the room that is held for votes (roomAhead).
+// alone, since a flush there could take the last room, which votes need.
 func (c *cutLogs) freeLoop(ctx context.Context, e *Engine) {
 	for {
 		select {

@@ -20,7 +20,6 @@ import (
 	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/storetest"
-	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/stall"
 )
 
@@ -38,24 +37,32 @@ func options(fs vfs.FS) Options {
 // raced says that the searches are to take only a sample. The race detector makes them twenty times slower, and the plain run makes them whole.
 var raced = clustertest.Raced()
 
-// bothLogs has, for the extension of each kind of log, a level at which a store uses it.
-var bothLogs = map[string]level.Level{".log": level.Ring - 1, ".ring": level.Ring}
+// bothLogs has, for the extension of each kind of log, an era in which a store uses it.
+var bothLogs = map[string]era{".log": withoutRing, ".ring": withRing}
 
-func forBothLogs(t *testing.T, test func(t *testing.T, gate *level.Gate, extension string)) {
+func isLog(extension string) bool {
+	_, is := bothLogs[extension]
+	return is
+}
+
+func forBothLogs(t *testing.T, test func(t *testing.T, at era, extension string)) {
 	for extension, at := range bothLogs {
-		t.Run(extension, func(t *testing.T) { test(t, level.NewGate(at), extension) })
+		t.Run(extension, func(t *testing.T) { test(t, at, extension) })
 	}
 }
 
-func optionsAt(gate *level.Gate, fs vfs.FS) Options {
+func optionsAt(at era, fs vfs.FS) Options {
 	o := options(fs)
-	o.Level = gate
+	o.leaveAt = at
 	return o
 }
 
-func raiseToRing(t *testing.T, e *Engine) {
-	e.check(e.options.Level.Raise(level.Ring))
-	await(t, "the migration", func() bool { return e.history.ring.Load() != nil })
+// restartWithRing closes a store, and opens it as this release does.
+func restartWithRing(t *testing.T, e *Engine) *Engine {
+	e.check(e.Close())
+	o := e.options
+	o.leaveAt, o.fs = withRing, o.fs.(countedFS).FS
+	return open(t, o)
 }
 
 func open(t testing.TB, o Options) *Engine {
@@ -85,8 +92,8 @@ func fill(e *Engine, f store.Family, n uint64, value []byte) {
 	b.Commit()
 }
 
-func subject(t *testing.T, gate *level.Gate, fs *vfs.MemFS) storetest.Subject {
-	e := open(t, optionsAt(gate, fs))
+func subject(t *testing.T, at era, fs *vfs.MemFS) storetest.Subject {
+	e := open(t, optionsAt(at, fs))
 	crashed := false
 	t.Cleanup(func() {
 		if !crashed {
@@ -97,7 +104,7 @@ func subject(t *testing.T, gate *level.Gate, fs *vfs.MemFS) storetest.Subject {
 		crashed = true
 		left := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rand.New(rand.NewPCG(rng.Uint64(), 0))})
 		e.Close()
-		next := subject(t, gate, left)
+		next := subject(t, at, left)
 		if id := next.Engine.(*Engine).ID(); id != e.ID() {
 			t.Fatalf("a power cut changed the store's ID from %x to %x", e.ID(), id)
 		}
@@ -106,8 +113,8 @@ func subject(t *testing.T, gate *level.Gate, fs *vfs.MemFS) storetest.Subject {
 }
 
 func TestConformance(t *testing.T) {
-	forBothLogs(t, func(t *testing.T, gate *level.Gate, _ string) {
-		storetest.Run(t, func(t *testing.T) storetest.Subject { return subject(t, gate, vfs.NewCrashableMem()) })
+	forBothLogs(t, func(t *testing.T, at era, _ string) {
+		storetest.Run(t, func(t *testing.T) storetest.Subject { return subject(t, at, vfs.NewCrashableMem()) })
 	})
 }
 
@@ -137,7 +144,7 @@ func TestSomebodyElsesFolderIsRefusedAndLeftAlone(t *testing.T) {
 // failing returns a disk on which writes to either log fail while the switch is on.
 func failing(fs vfs.FS, on *atomic.Bool, err error) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if on.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && bothLogs[filepath.Ext(op.Path)] != 0 {
+		if on.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && isLog(filepath.Ext(op.Path)) {
 			return err
 		}
 		return nil
@@ -198,7 +205,7 @@ func TestACorruptTableIsNeverAnAnswer(t *testing.T) {
 
 func TestDamageFoundAtStart(t *testing.T) { forBothLogs(t, testDamageFoundAtStart) }
 
-func testDamageFoundAtStart(t *testing.T, gate *level.Gate, log string) {
+func testDamageFoundAtStart(t *testing.T, at era, log string) {
 	for name, damage := range map[string]func(data string){
 		"in the middle of the log": func(data string) { spoil(t, filepath.Join(data, "*"+log)) },
 		"a table is missing": func(data string) {
@@ -207,7 +214,7 @@ func testDamageFoundAtStart(t *testing.T, gate *level.Gate, log string) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			o := optionsAt(gate, nil)
+			o := optionsAt(at, nil)
 			o.Dir = t.TempDir()
 			e := open(t, o)
 			e.check(e.db.Flush())
@@ -224,9 +231,9 @@ func testDamageFoundAtStart(t *testing.T, gate *level.Gate, log string) {
 
 func TestAWriteWaitsForRoom(t *testing.T) { forBothLogs(t, testAWriteWaitsForRoom) }
 
-func testAWriteWaitsForRoom(t *testing.T, gate *level.Gate, _ string) {
+func testAWriteWaitsForRoom(t *testing.T, at era, _ string) {
 	var full atomic.Bool
-	e := open(t, optionsAt(gate, failing(vfs.NewMem(), &full, syscall.ENOSPC)))
+	e := open(t, optionsAt(at, failing(vfs.NewMem(), &full, syscall.ENOSPC)))
 	defer e.Close()
 	full.Store(true)
 	fill(e, store.Items, 1, nil)

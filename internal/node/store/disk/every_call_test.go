@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 // A ledger uses a store as a node does, and knows what it may hold.
@@ -148,11 +147,14 @@ func (l *ledger) work(e *Engine) {
 	l.get(e)
 }
 
+// never is the era of a store that hasn't been made.
+const never era = -1
+
 // killedAtWork returns a store that has tables, blob files, and writes and a snapshot that are only in its log.
-func killedAtWork(at level.Level) (*machine, *ledger) {
+func killedAtWork(at era) (*machine, *ledger) {
 	m, l := newMachine(vfs.NewCrashableMem()), &ledger{states: []holdings{{}}}
-	if at != 0 {
-		_ = m.run(level.NewGate(at), noFault, func(e *Engine) {
+	if at != never {
+		_ = m.run(at, noFault, func(e *Engine) {
 			l.resume(e)
 			l.install(e, 1)
 			l.write(e, 1, 0)
@@ -170,9 +172,9 @@ func killedAtWork(at level.Level) (*machine, *ledger) {
 // Each call of a start and of a spell of work fails in turn. The store may end the process, but must give no wrong answer,
 // and must come back whole: after a power cut, after a restart, and after a power cut that follows the restart.
 func TestNoFailedCallCostsAWriteOrGivesAWrongAnswer(t *testing.T) {
-	type levels struct{ before, now level.Level }
-	for name, at := range map[string]levels{
-		"new": {0, level.Newest}, "ring": {level.Newest, level.Newest}, "log": {level.Ring - 1, level.Ring - 1}, "upgrade": {level.Ring - 1, level.Newest},
+	type eras struct{ before, now era }
+	for name, at := range map[string]eras{
+		"new": {never, withRing}, "ring": {withRing, withRing}, "log": {withoutRing, withoutRing}, "upgrade": {withoutRing, withRing},
 	} {
 		for _, kind := range []struct {
 			verbs string
@@ -237,12 +239,12 @@ func (n *nthCall) fault(c call) error {
 }
 
 // failOneCall reports whether the run got as far as the call.
-func failOneCall(t *testing.T, m *machine, l *ledger, at level.Level, first *nthCall) bool {
+func failOneCall(t *testing.T, m *machine, l *ledger, at era, first *nthCall) bool {
 	second := &nthCall{errno: syscall.EIO, left: first.left * 7 % 200}
-	_ = m.run(level.NewGate(at), first.fault, l.work)
+	_ = m.run(at, first.fault, l.work)
 	restart := func(after string, m *machine, l *ledger) *ledger {
 		l = l.clone()
-		err := m.run(level.NewGate(at), noFault, func(e *Engine) { l.resume(e); e.db.TestOnlyWaitForCleaning() })
+		err := m.run(at, noFault, func(e *Engine) { l.resume(e); e.db.TestOnlyWaitForCleaning() })
 		if err != nil || l.wrong != nil {
 			t.Errorf("%v failed, and then %v. After %s: %v, %q", first.struck, second.struck, after, err, slices.Compact(l.wrong))
 		}
@@ -251,7 +253,7 @@ func failOneCall(t *testing.T, m *machine, l *ledger, at level.Level, first *nth
 	l = l.clone()
 	restart("a power cut", m.afterPowerCut(0), l)
 	restart("a power cut that tore writes", m.afterPowerCut(50), l)
-	_ = m.run(level.NewGate(at), second.fault, l.resume)
+	_ = m.run(at, second.fault, l.resume)
 	l = restart("a restart", m, l)
 	restart("a restart and a reboot", m.afterPowerCut(100), l)
 	restart("a restart and a power cut", m.afterPowerCut(0), l)

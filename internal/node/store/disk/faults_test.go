@@ -2,7 +2,6 @@ package disk
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -19,18 +18,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 // soundStore returns a closed store whose items are in table files, and an index in a blob file, with nothing unsynced.
-func soundStore(t *testing.T) (fs *vfs.MemFS, id uint64) { return soundStoreAt(t, nil) }
+func soundStore(t *testing.T) (fs *vfs.MemFS, id uint64) { return soundStoreAt(t, withRing) }
 
-// gateFor returns a level at which a store has a kind of file.
-func gateFor(kind string) *level.Gate { return level.NewGate(cmp.Or(bothLogs[kind], level.Newest)) }
+// eraOf returns one in which a store has a kind of file.
+func eraOf(kind string) era { return bothLogs[kind] }
 
-func soundStoreAt(t *testing.T, gate *level.Gate) (fs *vfs.MemFS, id uint64) {
+func soundStoreAt(t *testing.T, at era) (fs *vfs.MemFS, id uint64) {
 	fs = vfs.NewCrashableMem()
-	e := compacted(t, optionsAt(gate, fs), 1000)
+	e := compacted(t, optionsAt(at, fs), 1000)
 	fill(e, store.Indexes, 20, make([]byte, minSeparated))
 	e.check(e.db.Flush())
 	e.put(stateKey, []byte("in the log"))
@@ -171,9 +169,9 @@ type unlocked struct{ vfs.FS }
 func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // attempt opens the store and uses it, as a process would. It returns nil if that ended the process, or it didn't start.
-func attempt(fs vfs.FS, use func(*Engine)) *Engine { return attemptAt(nil, fs, use) }
+func attempt(fs vfs.FS, use func(*Engine)) *Engine { return attemptAt(withRing, fs, use) }
 
-func attemptAt(gate *level.Gate, fs vfs.FS, use func(*Engine)) *Engine {
+func attemptAt(at era, fs vfs.FS, use func(*Engine)) *Engine {
 	var dead atomic.Bool
 	outcome := make(chan *Engine, 1)
 	end := func(e *Engine) {
@@ -182,7 +180,7 @@ func attemptAt(gate *level.Gate, fs vfs.FS, use func(*Engine)) *Engine {
 		default:
 		}
 	}
-	o := optionsAt(gate, unlocked{errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+	o := optionsAt(at, unlocked{errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
 		if dead.Load() {
 			select {}
 		}
@@ -225,12 +223,12 @@ func TestAFailedSyncEndsTheProcessAndWhatIsReadBackIsMadeDurable(t *testing.T) {
 	for _, file := range []string{".log", ".ring", "MANIFEST", ".sst", ".blob"} {
 		t.Run(file, func(t *testing.T) {
 			var broken atomic.Bool
-			fs, id := soundStoreAt(t, gateFor(file))
+			fs, id := soundStoreAt(t, eraOf(file))
 			key := store.Items.Key(1)
-			ended := nil == attemptAt(gateFor(file), failingIf(fs, func(op errorfs.Op) bool {
+			ended := nil == attemptAt(eraOf(file), failingIf(fs, func(op errorfs.Op) bool {
 				return broken.Load() && strings.Contains(op.Path, file) && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData)
 			}), func(e *Engine) {
-				broken.Store(bothLogs[file] != 0)
+				broken.Store(isLog(file))
 				e.put(key, make([]byte, minSeparated))
 				if broken.Swap(true) {
 					t.Error("a failed sync returned")
@@ -259,13 +257,13 @@ func TestNoSingleFailedReadOrSyncCostsTheStoreOrAWrite(t *testing.T) {
 	forBothLogs(t, testNoSingleFailedReadOrSync)
 }
 
-func testNoSingleFailedReadOrSync(t *testing.T, gate *level.Gate, _ string) {
+func testNoSingleFailedReadOrSync(t *testing.T, at era, _ string) {
 	kinds := []errorfs.OpKind{errorfs.OpOpen, errorfs.OpList, errorfs.OpStat, errorfs.OpFileRead, errorfs.OpFileReadAt, errorfs.OpFileSync, errorfs.OpFileSyncData}
-	sound, id := soundStoreAt(t, gate)
+	sound, id := soundStoreAt(t, at)
 	for nth, struck := int64(1), true; struck; nth++ {
 		var calls atomic.Int64
 		fs := whatAKillLeaves(sound)
-		attemptAt(gate, failingIf(fs, func(op errorfs.Op) bool { return slices.Contains(kinds, op.Kind) && calls.Add(1) == nth }), func(e *Engine) {
+		attemptAt(at, failingIf(fs, func(op errorfs.Op) bool { return slices.Contains(kinds, op.Kind) && calls.Add(1) == nth }), func(e *Engine) {
 			readAll(e)
 			e.put(store.Items.Key(1), make([]byte, minSeparated))
 			e.check(e.db.Flush())
@@ -302,7 +300,7 @@ func TestAnOutageOfTheDiskThroughManyStartsDoesNotCostTheStore(t *testing.T) {
 func TestABadSectorCostsTheStoreAndNotEveryStart(t *testing.T) {
 	for _, kind := range []string{".sst", ".blob", ".log", ".ring", "MANIFEST"} {
 		t.Run(kind, func(t *testing.T) {
-			fs, id := soundStoreAt(t, gateFor(kind))
+			fs, id := soundStoreAt(t, eraOf(kind))
 			var mu sync.Mutex
 			bad := "" // the first such file to be read, until its folder is set aside
 			disk := failingIf(fs, func(op errorfs.Op) bool {
@@ -347,8 +345,8 @@ func TestAStoreThatLostEveryFileOfSomeKindsStillStarts(t *testing.T) {
 	forBothLogs(t, testLostKindsOfFiles)
 }
 
-func testLostKindsOfFiles(t *testing.T, gate *level.Gate, log string) {
-	fs, _ := soundStoreAt(t, gate)
+func testLostKindsOfFiles(t *testing.T, at era, log string) {
+	fs, _ := soundStoreAt(t, at)
 	whole, kinds := copyFolder(t, fs), []string{".sst", ".blob", log, "MANIFEST-", "marker.manifest", "marker.format", "OPTIONS"}
 	for lost := range 1 << len(kinds) {
 		files := maps.Clone(whole)
@@ -414,10 +412,10 @@ func TestABadSectorOnADiskWithNoRoomDoesNotStopEveryStart(t *testing.T) {
 func TestAFailedReadLeavesNoGapInALog(t *testing.T) {
 	const entries = 6
 	sound := vfs.NewCrashableMem()
-	e := open(t, optionsAt(gateFor(".log"), sound))
+	e := open(t, optionsAt(eraOf(".log"), sound))
 	for i := range entries {
 		if i == entries/2 {
-			raiseToRing(t, e)
+			e = restartWithRing(t, e)
 		}
 		e.put(store.Log.Key(1, 1, uint64(i)), largeValue(i, 0))
 	}

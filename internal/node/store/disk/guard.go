@@ -143,7 +143,7 @@ func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, 
 		return nil, err
 	}
 	if category == logCategory {
-		file = logFile{g.engine.room.newLog(file), &g.engine.logCall}
+		file = logFile{file, &g.engine.logCall}
 		return retiredLog{guardedFile{file, g.engine, category}, &g.engine.history}, nil
 	}
 	return guardedFile{file, g.engine, category}, nil
@@ -206,7 +206,7 @@ func (f guardedFile) written(err error) error {
 	return err
 }
 
-// Preallocate only makes the log's syncs quicker, which is not worth a full disk's room. It keeps a little (roomAhead).
+// Preallocate only makes the log's syncs quicker, which is not worth a full disk's room.
 func (f guardedFile) Preallocate(offset, length int64) error {
 	room := f.engine.room
 	if room.look(); room.full.Load() {

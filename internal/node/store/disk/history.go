@@ -19,7 +19,7 @@ import (
 // Pebble, the tree, which keeps no log. So the tree's files are a checkpoint, and a start replays the rest (replay.go).
 // Entries that stay for long are moved into the tree, so that the ring can be reused (keeper.go).
 //
-// Until the cluster's level allows a ring there is none. All entries are then in the tree, and Pebble keeps its log (migrate.go).
+// A store that is new, or of release 0.2, has no ring until it has been opened. All entries are then in the tree, and Pebble keeps its log (migrate.go).
 // journal/ring.md argues that a crash loses only a suffix of the batches.
 type history struct {
 	engine *Engine

@@ -22,7 +22,6 @@ import (
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/ring"
-	"heatsink/internal/sys/level"
 )
 
 var seeds = flag.Int("seeds", 1, "how many histories to cut the power in")
@@ -183,7 +182,7 @@ func (s *script) cutting(t *testing.T, mem *vfs.MemFS, cuts *atomic.Uint64, floo
 		}
 		rng := rand.New(rand.NewPCG(n, 0))
 		left := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 0, 50, 95, 100}[rng.IntN(5)], RNG: rng})
-		o := optionsAt(level.NewGate(level.Ring-1), left) // the folder's record of the level may be lost too
+		o := options(left)
 		if floor == math.MaxInt && n%100 == 0 {
 			o.fs = s.cutting(t, left, cuts, synced)
 		}
@@ -201,14 +200,12 @@ func TestAPowerCutAtAnyCallLosesOnlyASuffixOfTheHistory(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var cuts atomic.Uint64
-			s, fs, gate := newScript(seed), vfs.NewCrashableMem(), level.NewGate(level.Ring-1)
-			open(t, optionsAt(gate, fs)).Close()
-			e := open(t, optionsAt(gate, s.cutting(t, fs, &cuts, math.MaxInt)))
+			s, fs := newScript(seed), vfs.NewCrashableMem()
+			open(t, optionsAt(withoutRing, fs)).Close()
+			e := open(t, optionsAt(withoutRing, s.cutting(t, fs, &cuts, math.MaxInt)))
 			for i := range 110 {
 				if i == 6 {
-					e.check(gate.Raise(level.Ring)) // the migration races with the steps
-				} else if i == 12 {
-					raiseToRing(t, e)
+					e = restartWithRing(t, e)
 				}
 				s.step(t, e)
 			}
@@ -315,15 +312,15 @@ func TestAFlippedBitInAnEntryIsNeverAnAnswer(t *testing.T) {
 	wantNewStore(t, options(unlocked{fs}), id)
 }
 
-func TestAStoreHasARingOnlyOnceTheClusterCanNotGoBack(t *testing.T) {
+func TestAStoreGetsARingAsItOpensAndLosesPebblesLogs(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	e := open(t, optionsAt(level.NewGate(level.Ring-1), fs))
-	defer e.Close()
+	e := open(t, optionsAt(withoutRing, fs))
+	defer func() { e.Close() }()
 	e.put(store.Log.Key(1, 1, 1), nil)
 	if l, _ := e.readLabel(); l.Format != format || len(copyFolder(t, fs).only(isRing)) > 0 {
 		t.Errorf("before the upgrade it is in format %d, or has a ring", l.Format)
 	}
-	raiseToRing(t, e)
+	e = restartWithRing(t, e)
 	wantFormatOtherThan(t, e, format)
 	for range 8 { // Pebble keeps a few logs to reuse
 		e.put(store.Items.Key(1), nil)

@@ -33,7 +33,6 @@ const keptExtension = ".staged"
 // So the files are kept under second names until the tree has them for good, and a replay can ingest them again.
 type installs struct {
 	engine    *Engine
-	underWay  sync.RWMutex // each holds it for reading
 	kept      sync.Map     // the number of files kept for each that has been ingested, and may not be durable yet
 	undurable atomic.Int32 // counts those, from just before they are ingested
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"heatsink/internal/sys/level"
 )
 
 const pageSize = 4096
@@ -61,9 +59,9 @@ type fault func(call) error
 func noFault(call) error { return nil }
 
 // run opens the store, uses it and closes it, as a process would. It returns errExited if the store ended the process.
-func (m *machine) run(gate *level.Gate, f fault, use func(*Engine)) error {
+func (m *machine) run(at era, f fault, use func(*Engine)) error {
 	p := &process{FS: m.disk, machine: m, fault: f, outcome: make(chan error, 1)}
-	o := optionsAt(gate, p)
+	o := optionsAt(at, p)
 	o.noStats = true
 	o.exit = func() {
 		p.end(errExited)

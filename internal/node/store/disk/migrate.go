@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 
@@ -9,31 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heatsink/internal/node/store/ring"
-	"heatsink/internal/sys/level"
 )
 
-// keepRing gives the store a ring, once the cluster can no longer go back to a release without one, and does its chores from then on.
-func (h *history) keepRing(ctx context.Context) {
-	e := h.engine
-	if h.ring.Load() == nil && e.options.Level.Allows(level.Ring) {
-		h.migrate()
-	}
-	e.background.Go(func() {
-		if h.ring.Load() == nil {
-			select {
-			case <-e.options.Level.Reached(level.Ring):
-				h.migrate()
-			case <-ctx.Done():
-				return
-			}
-		}
-		e.keeper.run(ctx)
-	})
-}
-
-// migrate moves no data, and holds up commits for one sync. The last batch in Pebble's log is the first record in the ring,
-// and raises the label's format. A crash before it is synced leaves a store without a ring.
+// migrate gives a store a ring as it opens, if it is new or release 0.2 made it. It moves no data. The last batch in
+// Pebble's log is the first record in the ring, and raises the label's format. A crash before it is synced leaves a store without a ring.
 func (h *history) migrate() {
+	if h.ring.Load() != nil {
+		return
+	}
 	e := h.engine
 	log, err := ring.Create(h.ringConfig())
 	e.check(err)
@@ -45,10 +27,6 @@ func (h *history) migrate() {
 	b := e.db.NewBatch()
 	e.check(b.Merge(labelKey, fmt.Appendf(nil, `{"format":%d}`, ringFormat), nil)) // Pebble's merge appends
 
-	e.installs.underWay.Lock() // each is recovered from one log or the other
-	defer e.installs.underWay.Unlock()
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	h.now = checkpoint{record: at, tail: at}
 	value := h.now.encode()
 	e.check(h.chain.commit(b, first.link, value[:]))
@@ -58,7 +36,7 @@ func (h *history) migrate() {
 }
 
 // A retiredLog is Pebble's write-ahead log, which goes nowhere once the store has a ring.
-// Pebble's own switch can't be used: it is read as the database opens, and the level rises while a node serves.
+// Pebble's own switch can't be used: it is read before the database says whether it has a ring, and the move needs the log.
 type retiredLog struct {
 	vfs.File
 	history *history

@@ -27,7 +27,7 @@ func machineWith(t *testing.T, items int) *machine {
 
 func (m *machine) mustRun(t *testing.T, use func(*Engine)) {
 	t.Helper()
-	if err := m.run(nil, noFault, use); err != nil {
+	if err := m.run(withRing, noFault, use); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -44,7 +44,7 @@ func (m *machine) mustHold(t *testing.T, items int, version func(item int) int) 
 func TestAnItemThatCanNotBeReadIsNotAbsent(t *testing.T) {
 	for verb, errno := range map[string]error{"read": syscall.EIO, "open": syscall.EMFILE} {
 		m := machineWith(t, 10)
-		err := m.run(nil, func(c call) error {
+		err := m.run(withRing, func(c call) error {
 			if c.verb == verb && isBlob(c.path) {
 				return errno
 			}
@@ -67,7 +67,7 @@ func TestAFailedReadInARewriteEndsTheProcess(t *testing.T) {
 	sound := machineWith(t, items)
 	for nth, struck := 1, true; struck; nth++ {
 		m, reads := sound.afterPowerCut(0), 0
-		err := m.run(nil, func(c call) error {
+		err := m.run(withRing, func(c call) error {
 			if c.verb == "read" && isBlob(c.path) {
 				if reads++; reads == nth {
 					return syscall.ENOMEM
@@ -95,7 +95,7 @@ func TestNoFailedCallOfACompactionCostsAnItem(t *testing.T) {
 			var compacting atomic.Bool
 			m, failing := sound.afterPowerCut(0), &nthCall{verbs: verb, errno: errno, left: nth}
 			run, ended := context.WithCancel(t.Context())
-			_ = m.run(nil, func(c call) error {
+			_ = m.run(withRing, func(c call) error {
 				if !compacting.Load() {
 					return nil
 				}
@@ -118,7 +118,7 @@ func TestAStartDeletesNothingOnTheWordOfAnUnsyncedManifest(t *testing.T) {
 	const items = 30
 	m := machineWith(t, items)
 	var compacting atomic.Bool
-	err := m.run(nil, func(c call) error {
+	err := m.run(withRing, func(c call) error {
 		if c.verb == "sync" && strings.Contains(c.path, "MANIFEST") && compacting.Load() {
 			return syscall.EIO
 		}
@@ -144,7 +144,7 @@ func TestReadsThatFailAtRandomDoNotCostTheStore(t *testing.T) {
 	for _, percent := range []int{2, 10, 50} {
 		m, rng := sound.afterPowerCut(0), rand.New(rand.NewPCG(1, 0))
 		for range 10 {
-			_ = m.run(nil, func(c call) error {
+			_ = m.run(withRing, func(c call) error {
 				if c.verb == "read" && rng.IntN(100) < percent {
 					return syscall.EIO
 				}
@@ -185,8 +185,8 @@ func TestNothingIsChangedOrConfirmedWhileTheProcessEnds(t *testing.T) {
 
 func TestANoteThatCanNotBeOpenedIsNotAbsent(t *testing.T) {
 	m := machineWith(t, 1)
-	_ = m.run(nil, noFault, func(e *Engine) { e.fail(errDamaged) })
-	_ = m.run(nil, func(c call) error {
+	_ = m.run(withRing, noFault, func(e *Engine) { e.fail(errDamaged) })
+	_ = m.run(withRing, func(c call) error {
 		if strings.HasSuffix(c.path, damagedNote) {
 			return syscall.EIO
 		}
@@ -202,13 +202,13 @@ func TestASnapshotIsInstalledWithoutHardLinks(t *testing.T) {
 		}
 		return nil
 	}
-	_ = m.run(nil, noLinks, func(e *Engine) {
+	_ = m.run(withRing, noLinks, func(e *Engine) {
 		l.write(e, 1, 0)
 		l.install(e, 2)
 		e.options.exit()
 	})
 	_, installed := l.latest()[string(store.Requests.Key(2))]
-	if err := m.afterPowerCut(0).run(nil, noLinks, l.resume); err != nil || !installed || l.wrong != nil {
+	if err := m.afterPowerCut(0).run(withRing, noLinks, l.resume); err != nil || !installed || l.wrong != nil {
 		t.Errorf("it was installed: %v; after a power cut: %v, %q", installed, err, l.wrong)
 	}
 }

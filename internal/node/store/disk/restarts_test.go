@@ -12,15 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 // runUntilACut opens a store, checks it, and takes steps from where it opened. It returns what a power cut leaves at a random call, which may be one of the start.
-func (s *script) runUntilACut(t *testing.T, mem *vfs.MemFS, at level.Level) (left *vfs.MemFS) {
+func (s *script) runUntilACut(t *testing.T, mem *vfs.MemFS, at era) (left *vfs.MemFS) {
 	var mu sync.Mutex
 	fs, calls, synced := &busyFS{MemFS: mem}, s.rng.IntN(50<<s.rng.IntN(5)), 0
 	cut := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * s.rng.IntN(3), RNG: rand.New(rand.NewPCG(s.rng.Uint64(), 0))}
-	o := optionsAt(level.NewGate(at), errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	o := optionsAt(at, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if left == nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWrite {
@@ -65,11 +64,11 @@ func TestAStoreOutlivesOnePowerCutAfterAnother(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, fs := newScript(seed), vfs.NewCrashableMem()
-			open(t, optionsAt(level.NewGate(level.Ring-1), fs)).Close()
-			fs = s.runUntilACut(t, fs, level.Ring-1)
+			open(t, optionsAt(withoutRing, fs)).Close()
+			fs = s.runUntilACut(t, fs, withoutRing)
 			for run := range 30 {
 				before := copyFolder(t, fs)
-				fs = s.runUntilACut(t, fs, level.Ring)
+				fs = s.runUntilACut(t, fs, withRing)
 				after := copyFolder(t, fs)
 				for what, mixed := range map[string]folder{"tree": before.withRingOf(after), "ring": after.withRingOf(before), "folder laid over it": after.overlaidWith(before)} {
 					s.reopen(t, fmt.Sprintf("run %d, with the last one's %s", run, what), options(mixed.disk(t)))
@@ -82,7 +81,7 @@ func TestAStoreOutlivesOnePowerCutAfterAnother(t *testing.T) {
 // D81: a start that completes an installation logs no outcome, and that was all that told of the ingestion.
 func TestATreeWithoutASnapshotThatAStartCompletedIsSetAside(t *testing.T) {
 	var before folder
-	for _, fs := range crashesDuringAt(t, nil, func(e *Engine) func() {
+	for _, fs := range crashesDuringAt(t, withRing, func(e *Engine) func() {
 		e.check(e.db.Flush())
 		data := stageLarge(e)
 		return func() { data.Install(newState) }

@@ -22,8 +22,6 @@ const (
 	maxLastRoom = 2 << 30
 	// lookEveryBytes is the most that is written to a full disk between two looks at it.
 	lookEveryBytes = 256 << 10
-	// maxRoomAhead is enough for some votes of each of thousands of partitions.
-	maxRoomAhead = 4 << 20
 	// ballastBelow is how many reserves may be free before ballast is worth its room.
 	ballastBelow = 8
 	// A small reserve makes files smaller than Pebble's own, so that a compaction of a dozen fits in it.
@@ -60,7 +58,6 @@ type room struct {
 	cramped atomic.Bool  // down to the margin
 	starved atomic.Int32 // writes that are waiting for room
 	changed chan struct{}
-	log     atomic.Pointer[roomAhead] // the latest
 
 	mu      sync.Mutex // for a look, and the ballast
 	ballast int64
@@ -128,7 +125,6 @@ func (e *Engine) Fullness() (full, spent bool) {
 	if full {
 		wait.Wake(e.cutLogs.wanted)
 		wait.Wake(e.squeezer.wanted)
-		e.room.holdForLog()
 	}
 	return full || e.debt.full.Load(), spent || e.debt.spent.Load()
 }
@@ -253,61 +249,6 @@ func (r *room) patiently(write func() error) error {
 	return err
 }
 
-// roomAhead is a log that holds a little room beyond its end while the disk is full, where nobody else can take it.
-// A full disk is sent no entries unless they are needed, but it must log its votes: if it couldn't, the node would stall
-// at the first election, and be no part of any majority. The ballast is no help, since whoever fills the disk may take that too.
-type roomAhead struct {
-	vfs.File
-	room *room
-
-	mu            sync.Mutex // never held during a write
-	written, held int64
-	closed        bool
-}
-
-// newLog takes the file that is to be the log from now on.
-func (r *room) newLog(file vfs.File) vfs.File {
-	log := &roomAhead{File: file, room: r}
-	if r.log.Store(log); r.full.Load() {
-		log.hold() // what the last one held has just been given back, and this one may not be written to for long
-	}
-	return log
-}
-
-func (r *room) holdForLog() {
-	if log := r.log.Load(); log != nil {
-		log.hold()
-	}
-}
-
-func (f *roomAhead) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
-	f.mu.Lock()
-	f.written += int64(n)
-	f.mu.Unlock()
-	if err == nil && f.room.full.Load() {
-		f.hold()
-	}
-	return n, err
-}
-
-// hold does its best. Any goroutine may call it.
-func (f *roomAhead) hold() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	want := min(maxRoomAhead, f.room.margin/4)
-	if !f.closed && f.held < f.written+want/2 && f.File.Preallocate(f.written, want) == nil {
-		f.held = f.written + want
-	}
-}
-
-func (f *roomAhead) Close() error {
-	f.mu.Lock()
-	f.closed = true
-	f.mu.Unlock()
-	return f.File.Close()
-}
-
 func isNoRoom(err error) bool {
 	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
 }
@@ -342,7 +283,6 @@ func (r *room) dropBallast() {
 	defer r.mu.Unlock()
 	if r.ballast > 0 {
 		err := r.fs.Remove(r.ballastPath())
-		r.holdForLog() // at once, whichever write was waiting: the rest may be gone in a moment
 		slog.Warn("the disk has run out of room; giving up the ballast", "mib", r.ballast>>20, "err", err)
 		r.ballast = 0
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 // A smallFS holds only so many bytes.
@@ -110,7 +109,7 @@ const itemsPerMiB = 16
 func openSmall(t *testing.T, sizeMiB, reserveMiB int64, changes ...func(*Options)) (*Engine, *smallFS) {
 	fs := &smallFS{FS: vfs.NewMem(), size: sizeMiB << 20}
 	o := options(fs)
-	o.Reserve, o.Level = reserveMiB<<20, level.NewGate(level.Newest)
+	o.Reserve, o.leaveAt = reserveMiB<<20, withRing
 	for _, change := range changes {
 		change(&o)
 	}
@@ -207,7 +206,7 @@ func TestACompactionThatDoesNotFitLeavesRoomToDelete(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			e, fs := openSmall(t, 1000, 24, func(o *Options) { // or compactions would be small, and fit
-				o.Level, o.unstriped = level.NewGate(level.SeparatedValues-1), true
+				o.leaveAt, o.unstriped = withoutBlobs, true
 			})
 			hoard(t, e, items)
 			if fs.shrink(20 << 20); !isFull(e) {
@@ -439,7 +438,7 @@ func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 200 << 20}, new(atomic.Bool)}
-			o := optionsAt(gateFor(".log"), fs)
+			o := options(fs)
 			o.Reserve = 64 << 20
 			e := open(t, o)
 			defer e.Close()
@@ -456,32 +455,6 @@ func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T
 					e.put(scattered(i), make([]byte, 100))
 				}
 			})
-		})
-	}
-}
-
-// A full disk is sent no entries, so its log may be idle from the moment it is begun until an election.
-func TestAnIdleLogOnAFullDiskTakesRoomForVotesWhileThereIsSome(t *testing.T) {
-	for name, begunWithoutRoom := range map[string]bool{"as it is begun": false, "when some turns up": true} {
-		t.Run(name, func(t *testing.T) {
-			fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 20 << 20}, new(atomic.Bool)}
-			o := optionsAt(gateFor(".log"), fs)
-			o.Reserve = 64 << 20
-			e := open(t, o)
-			defer e.Close()
-			if !isFull(e) {
-				t.Fatal("not full")
-			}
-			put(e, 0)
-			e.check(e.db.Flush()) // it begins another log
-			if begunWithoutRoom {
-				log := e.room.log.Load()
-				log.held, log.File.(countedFile).File.(*takenFile).held = 0, 0
-				e.Fullness()
-			}
-			fs.taken.Store(true)
-			defer fs.taken.Store(false)
-			finish(t, fs.smallFS, "voting", func() { e.put(scattered(1), make([]byte, 100)) })
 		})
 	}
 }

@@ -94,7 +94,7 @@ func (s *staged) file(span store.Span) error {
 	return err
 }
 
-// Finish is called again by Install, since the store may have moved to a ring in between.
+// Finish may be called again.
 func (s *staged) Finish() error {
 	if s.tables.names == nil {
 		return nil
@@ -144,8 +144,6 @@ func (s *staged) Install(also func(store.Writer)) {
 	e.installing.Add(1)
 	defer e.installing.Add(-1)
 	defer e.pacer.hurry()() // data that was written lately must be flushed before it can be replaced
-	e.installs.underWay.RLock()
-	defer e.installs.underWay.RUnlock()
 	e.check(s.Finish())
 	also(b)
 	// The sync is also for earlier batches: an ingestion may bypass the log, and would then outlive them.

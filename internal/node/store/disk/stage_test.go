@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 var stateKey = store.Replicas.Key(1)
@@ -68,7 +67,7 @@ func (b *busyFS) CrashClone(cfg vfs.CrashCloneCfg) *vfs.MemFS {
 }
 
 // crashesDuringAt returns what a power cut would leave before each of f's operations on the disk, and after the last.
-func crashesDuringAt(t *testing.T, gate *level.Gate, prepare func(*Engine) (f func())) (left []vfs.FS) {
+func crashesDuringAt(t *testing.T, at era, prepare func(*Engine) (f func())) (left []vfs.FS) {
 	fs, watching := &busyFS{MemFS: vfs.NewCrashableMem()}, false
 	var mu sync.Mutex
 	crash := func(errorfs.Op) error {
@@ -80,7 +79,7 @@ func crashesDuringAt(t *testing.T, gate *level.Gate, prepare func(*Engine) (f fu
 		return nil
 	}
 	o := options(errorfs.Wrap(fs, errorfs.InjectorFunc(crash)))
-	o.Level = gate
+	o.leaveAt = at
 	e := open(t, o)
 	f := prepare(e)
 	mu.Lock()
@@ -95,11 +94,11 @@ func TestAnInstallIsWholeOrAbsentWhereverThePowerIsCut(t *testing.T) {
 	forBothLogs(t, testAnInstallIsWholeOrAbsent)
 }
 
-func testAnInstallIsWholeOrAbsent(t *testing.T, gate *level.Gate, _ string) {
+func testAnInstallIsWholeOrAbsent(t *testing.T, at era, _ string) {
 	for _, overwrites := range []bool{false, true} { // Pebble ingests through the log only in the second case
 		t.Run(fmt.Sprint("overwrites ", overwrites), func(t *testing.T) {
 			seen := map[string]int{}
-			for _, fs := range crashesDuringAt(t, gate, func(e *Engine) func() {
+			for _, fs := range crashesDuringAt(t, at, func(e *Engine) func() {
 				if set(e, stateKey, "old"); overwrites {
 					set(e, store.Items.Key(2), "old")
 				}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 // The snapshot has a span that stays small, one that takes several files, one that takes one, and one that is empty.
@@ -43,11 +42,11 @@ func TestASnapshotOfSeveralFilesIsWholeOrAbsentWhereverThePowerIsCut(t *testing.
 		}
 	}
 
-	forBothLogs(t, func(t *testing.T, gate *level.Gate, _ string) {
+	forBothLogs(t, func(t *testing.T, at era, _ string) {
 		for _, flushed := range []bool{false, true} { // Pebble queues the ingestion only in the first case
 			t.Run(fmt.Sprint("flushed ", flushed), func(t *testing.T) {
 				var before, after int
-				for _, fs := range crashesDuringAt(t, gate, func(e *Engine) func() {
+				for _, fs := range crashesDuringAt(t, at, func(e *Engine) func() {
 					for key := range old {
 						set(e, []byte(key), "x")
 					}

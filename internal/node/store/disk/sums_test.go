@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/level"
 )
 
 var twinKey = append(store.Node.Key(), "twin"...)
@@ -27,7 +26,7 @@ func newTwins(t *testing.T, extension string) twins {
 	var all []Options
 	var files []string
 	for _, letter := range []byte("ab") {
-		o := optionsAt(level.NewGate(level.Ring), vfs.Default)
+		o := optionsAt(withRing, vfs.Default)
 		o.Dir, o.onlyAsked, o.noStats = t.TempDir(), true, true
 		e := open(t, o)
 		e.check(e.db.Flush())

@@ -14,9 +14,9 @@ import (
 
 func requestKey(n uint64) []byte { return store.Requests.Key(1, bits.Reverse64(n)) }
 
-func TestARequestIDIsFoundAtEveryMomentOfAMigrationAndOfFlushes(t *testing.T) {
+func TestARequestIDIsFoundAtEveryMomentOfFlushes(t *testing.T) {
 	const ids = 3000
-	e := open(t, optionsAt(gateFor(".log"), vfs.NewMem()))
+	e := open(t, options(vfs.NewMem()))
 	defer e.Close()
 	var written atomic.Uint64
 	var reading sync.WaitGroup
@@ -42,10 +42,7 @@ func TestARequestIDIsFoundAtEveryMomentOfAMigrationAndOfFlushes(t *testing.T) {
 		return forgotten >= ids/10
 	}
 	for n := uint64(1); n <= ids; n++ {
-		switch n {
-		case ids / 10:
-			raiseToRing(t, e)
-		case ids:
+		if n == ids {
 			await(t, "the filter to forget a tenth of the IDs", hasForgotten)
 		}
 		e.put(requestKey(n), make([]byte, 4<<10))
