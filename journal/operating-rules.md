@@ -139,6 +139,7 @@ A process never skips what it doesn't know, since replicas would then differ wit
 |---|---|
 | Secrets, a `--dir` or a store in a format or at a level that it doesn't support | It exits as it starts, and says why. The file `HEATSINK` in `--dir` names the cluster, the role, the format and the level. |
 | A level that it doesn't support, in an answer from control | It exits, and says why. |
+| A [running cluster below level 4](oldest-level.md) | It exits, and says to finish the upgrade with 0.4. |
 | A command, a field or a record that it doesn't know, in a partition's log, a snapshot or its store | It stops, and names the field. Nothing is recorded as applied, so a later release carries on from there. |
 | A level or a kind of record that it doesn't know, in the catalog | It exits, and says why. Fields that it doesn't know in a table's record, it keeps and passes on. |
 | A write or a page with a field that it doesn't know, from a router | It rejects the request. |

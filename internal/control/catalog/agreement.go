@@ -89,10 +89,7 @@ func (m *Member) commonSummary(ctx context.Context, own *wire.CatalogSummary) *w
 			continue
 		}
 		go func() {
-			s, err := wire.NewCatalogClient(conn).Summarize(ctx, &wire.Empty{})
-			if status.Code(err) == codes.Unimplemented { // release 0.3 can't say, and a rolling upgrade must go on serving
-				s = own
-			}
+			s, _ := wire.NewCatalogClient(conn).Summarize(ctx, &wire.Empty{}) // one that doesn't answer has no vote
 			answers <- s
 		}()
 	}

@@ -63,7 +63,6 @@ func recordsOwed(st *wire.PartitionState, c *wire.Change) []Record {
 }
 
 // recordsOfExpiry returns those that remove an expired item. They cost no units, since no client asked for them and an index's budget is for clients.
-// Release 0.3 files the same records with a price, which decides only how soon they are taken.
 func recordsOfExpiry(st *wire.PartitionState, it *wire.SweptItem) []Record {
 	records := recordsOwed(st, &wire.Change{GlobalEntries: it.GlobalEntries})
 	for _, r := range records {

@@ -17,12 +17,10 @@ func (d *Dispatcher) Health(ctx context.Context) map[string]*wire.NodeHealth {
 	health := map[string]*wire.NodeHealth{}
 	for _, address := range addresses {
 		asking.Go(func() {
-			response, err := d.network.Admin(ctx, address, &wire.AdminRequest{DescribeHealth: true})
+			response, _ := d.network.Admin(ctx, address, &wire.AdminRequest{DescribeHealth: true})
 			mu.Lock()
 			defer mu.Unlock()
-			if health[address] = response.GetHealth(); err == nil && response.Health == nil {
-				health[address] = &wire.NodeHealth{Waiting: "it runs an earlier release, which gives no figures"}
-			}
+			health[address] = response.GetHealth()
 		})
 	}
 	asking.Wait()

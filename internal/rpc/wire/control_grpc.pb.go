@@ -73,7 +73,6 @@ type ControlClient interface {
 	Report(ctx context.Context, in *NodeReport, opts ...grpc.CallOption) (*NodeReportAck, error)
 	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*ClusterLevel, error)
 	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
-	// A control process of 0.3 doesn't know it, which counts as a refusal.
 	ConfirmSpare(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
 	// as it was when the change was accepted: CREATING, UPDATING or DELETING.
@@ -465,7 +464,6 @@ type ControlServer interface {
 	Report(context.Context, *NodeReport) (*NodeReportAck, error)
 	ReportMember(context.Context, *MemberReport) (*ClusterLevel, error)
 	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
-	// A control process of 0.3 doesn't know it, which counts as a refusal.
 	ConfirmSpare(context.Context, *Identity) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
 	// as it was when the change was accepted: CREATING, UPDATING or DELETING.

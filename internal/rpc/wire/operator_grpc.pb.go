@@ -33,7 +33,7 @@ const (
 type OperatorClient interface {
 	// TrustDisk vouches that the process's disk is not an old copy, so that it waits for no peer that is down.
 	TrustDisk(ctx context.Context, in *Trust, opts ...grpc.CallOption) (*DiskTrusted, error)
-	// AssessDisk gives the same answer, and changes nothing. It is no field of Trust, since release 0.3 would ignore that and go ahead.
+	// AssessDisk gives the same answer, and changes nothing.
 	AssessDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DiskTrusted, error)
 	// SettleLocks begins to free the orphaned locks of some attempts, in the partitions that a node leads. It lists all that are still there.
 	SettleLocks(ctx context.Context, in *LockOrders, opts ...grpc.CallOption) (*OrphanedLocks, error)
@@ -95,7 +95,7 @@ func (c *operatorClient) SalvageTables(ctx context.Context, in *SalvageOrders, o
 type OperatorServer interface {
 	// TrustDisk vouches that the process's disk is not an old copy, so that it waits for no peer that is down.
 	TrustDisk(context.Context, *Trust) (*DiskTrusted, error)
-	// AssessDisk gives the same answer, and changes nothing. It is no field of Trust, since release 0.3 would ignore that and go ahead.
+	// AssessDisk gives the same answer, and changes nothing.
 	AssessDisk(context.Context, *Empty) (*DiskTrusted, error)
 	// SettleLocks begins to free the orphaned locks of some attempts, in the partitions that a node leads. It lists all that are still there.
 	SettleLocks(context.Context, *LockOrders) (*OrphanedLocks, error)

@@ -135,7 +135,7 @@ func (r *UpdateTable) indexUpdate(table *wire.Table, billing *wire.Billing) (upd
 			created, err = u.Create.build(r.AttributeDefinitions, billing)
 			if err != nil {
 				return nil, err
-			} else if why := table.Redefinition(created.Definition); why != "" { // a control process of 0.3 doesn't check
+			} else if why := table.Redefinition(created.Definition); why != "" {
 				return nil, item.BadParameter("%s", why)
 			}
 			update.Create = append(update.Create, created)
