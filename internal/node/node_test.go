@@ -19,6 +19,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/lab/short"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/observe"
@@ -26,6 +27,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	short.Only()
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	m.Run()
 }

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/short"
 	"heatsink/internal/lab/sim"
 )
 
@@ -93,6 +94,7 @@ func TestRoutersShedMostOfARetryStorm(t *testing.T) {
 // A message that is late or lost wastes tokens, and a table that is served half of its budget proves little.
 // So each schedule of faults also runs with only the pool's messages disturbed, and on a sound network.
 func TestNoScheduleOverspends(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	var schedules, near int
 	rapid.Check(t, func(t *rapid.T) {

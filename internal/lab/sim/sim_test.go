@@ -151,7 +151,11 @@ func tally(totals map[string]int, r Result) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	for seed := range defaultSeeds() / 20 {
+	runs := defaultSeeds() / 20
+	if testing.Short() {
+		runs = 2
+	}
+	for seed := range runs {
 		seed += []uint64{0, firstSharingSeed, 0, firstSharingSeed, firstOverloadSeed, 0, firstSharingSeed, firstOpeningSeed, 0, firstSharingSeed}[seed]
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

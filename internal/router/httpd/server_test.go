@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/short"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/sys/evloop"
 )
@@ -388,6 +389,7 @@ func TestUnreadResponsesGiveWayToOneThatIsRead(t *testing.T) {
 }
 
 func TestClientsThatTakeTooLongAreCutOff(t *testing.T) {
+	short.Skip(t)
 	limits := roomy
 	limits.Transfer, limits.Idle = time.Second, 2*time.Second
 	everyWayAlone(t, limits, echo, func(t *testing.T, s *site) {

@@ -18,12 +18,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heatsink/internal/lab/clustertest"
+	"heatsink/internal/lab/short"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/storetest"
 	"heatsink/internal/sys/stall"
 )
 
 func TestMain(m *testing.M) {
+	short.Only("TestConformance")
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	m.Run()
 }
