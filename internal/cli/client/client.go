@@ -86,6 +86,9 @@ type Request struct {
 	ID     []byte // a write's request ID, if any
 	Body   []byte
 	Timed  bool // ask for a Server-Timing header
+
+	// If SDKAttempt isn't zero, the ID is sent as an AWS SDK's own, with this count of its attempts.
+	SDKAttempt int
 }
 
 // Send makes one attempt.
@@ -107,7 +110,11 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 		req.Header.Set("X-Heatsink-Timing", "1")
 	}
 	req.SetBodyRaw(r.Body)
-	c.signer.SignWrite(&req.Header, host, r.Target, string(r.ID), r.Body, time.Now())
+	if r.SDKAttempt > 0 {
+		c.signer.SignAsSDK(&req.Header, host, r.Target, string(r.ID), r.SDKAttempt, r.Body, time.Now())
+	} else {
+		c.signer.SignWrite(&req.Header, host, r.Target, string(r.ID), r.Body, time.Now())
+	}
 
 	answer.Outcome = NoAnswer
 	if answer.failure = router.DoTimeout(req, &answer.resp, timeout); answer.failure == nil {

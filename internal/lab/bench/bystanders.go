@@ -141,6 +141,7 @@ func (o *Opening) judgeBystanders(r *report.Report, runs []*outcome) {
 	r.Figure("steady_ratio", steadily.whole.ratio)
 	r.Figure("quiet_ratio", max(quietReads.whole.ratio, quietWrites.whole.ratio))
 	all.figures(r)
+	r.Figure("surge_p50_ms", pool(allReads.disturbed, allWrites.disturbed).latency(0.5))
 	r.Figure("longest_wait_ms", wait)
 	r.Figure("quiet_longest_wait_ms", quietWait)
 }
@@ -171,6 +172,21 @@ func checkHotAnswers(r *report.Report, target string, attempts samples) {
 	}
 	r.Headline("hot-wait", verdict, "%v", math.Round(longest))
 	r.Figure("hot_longest_answer_ms", longest)
+}
+
+// describeThrottles shows what hot keys' throttled writes cost their clients' pools, and counts the attempts that got a 500 or a 503 instead.
+func describeThrottles(r *report.Report, attempts samples) {
+	throttled := attempts.where(func(s *load.Sample) bool { return isWrite(s) && s.Outcome.OverLimit() })
+	if len(throttled) == 0 {
+		return
+	}
+	median, p99 := throttled.quantile(0.5, isAny, (*load.Sample).Held), throttled.quantile(0.99, isAny, (*load.Sample).Held)
+	failed := attempts.count(func(s *load.Sample) bool { return !isDone(s) && !s.Outcome.OverLimit() })
+	r.Describe("%v of the hot keys' writes were throttled. Each held its connection for %v ms at the median, and %v ms at p99. %v of their attempts were neither served nor throttled.",
+		len(throttled), median, p99, failed)
+	r.Figure("throttle_p50_ms", median)
+	r.Figure("throttle_p99_ms", p99)
+	r.Figure("hot_failed", failed)
 }
 
 // settled is the surge's height, once splits have had their time. From then on the hot keys are held to a ceiling each.
@@ -239,6 +255,7 @@ func (o *Opening) judgeHotKeys(r *report.Report, runs []*outcome) {
 	}
 	attempts := pooled(runs, func(run *outcome) samples { return run.hot.during(o.surge()) })
 	checkHotAnswers(r, "A hot key's request is answered within 50 ms", attempts)
+	describeThrottles(r, attempts)
 	if o.HotKeys > 0 {
 		roomy = r.Check(ofRoom.least() >= roomTarget, "Hot keys get 95% of the room that budget and ceilings leave", "%v%%%v", ofRoom, attempts.during(settled).causes())
 		r.Judge(fair, "Those that want more get about equal shares", "Jain's index %v", fairness)

@@ -66,8 +66,9 @@ type Flags struct {
 	Preset []string `help:"Start from these sets of flags, which are listed above." placeholder:"NAME"`
 	Seed   uint64   `help:"The same seed sends the same requests at the same times." default:"1"`
 
-	GameServers int `group:"Clients" help:"Send everything from so many clients, each with one pool of connections and an AWS SDK's retries (default: each stream has all the connections that it needs)." placeholder:"N"`
-	PoolSize    int `group:"Clients" help:"Connections in each of those pools." default:"50"`
+	GameServers int  `group:"Clients" help:"Send everything from so many clients, each with one pool of connections and an AWS SDK's retries (default: each stream has all the connections that it needs)." placeholder:"N"`
+	PoolSize    int  `group:"Clients" help:"Connections in each of those pools." default:"50"`
+	SDKIDs      bool `group:"Clients" name:"sdk-ids" help:"Give writes only the ID and the count of attempts that an AWS SDK sends by itself (default: X-Heatsink-Request-Id)."`
 
 	ClusterFlags   `embed:""`
 	Cores          int    `group:"A cluster of its own (the default)" help:"Pin the cluster to so many cores (default: all that the generators leave)." placeholder:"N"`
@@ -176,6 +177,9 @@ func (r *rig) describe() string {
 	text := r.Description + "." + r.placement + r.cpus.describe(r.members != nil)
 	if r.flags.GameServers > 0 {
 		text += fmt.Sprintf(" The clients were %d game servers with %d connections each.", r.flags.GameServers, r.flags.PoolSize)
+	}
+	if r.flags.SDKIDs {
+		text += " Writes had only an SDK's own IDs."
 	}
 	if len(r.flags.Preset) > 0 {
 		text += " Presets: " + strings.Join(r.flags.Preset, ", ") + "."

@@ -92,7 +92,7 @@ func (r *rig) stop() error {
 // newTrial starts the plan of a run. Its seed differs from every other run's.
 func (r *rig) newTrial(name string, duration time.Duration) *trial {
 	t := &trial{Name: name, Ceiling: r.Ceiling, Hashes: map[uint32]client.Hash{}, Facts: map[string]float64{}}
-	t.Plan = load.Plan{Duration: duration, Seed: r.flags.Seed<<16 + uint64(len(r.trials)), GameServers: r.flags.GameServers, PoolSize: r.flags.PoolSize}
+	t.Plan = load.Plan{Duration: duration, Seed: r.flags.Seed<<16 + uint64(len(r.trials)), GameServers: r.flags.GameServers, PoolSize: r.flags.PoolSize, SDKIDs: r.flags.SDKIDs}
 	r.trials = append(r.trials, t)
 	return t
 }

@@ -67,7 +67,7 @@ func (d dynamoStore) Caller() Caller {
 	return func(r *Request) (answer Answer, err error) {
 		var target string
 		target, body = encode(body[:0], r)
-		d.send(client.Request{Router: r.Endpoint, Target: target, ID: r.ID, Body: body, Timed: r.Timed}, &got)
+		d.send(client.Request{Router: r.Endpoint, Target: target, ID: r.ID, SDKAttempt: r.SDKAttempt, Body: body, Timed: r.Timed}, &got)
 		answer.Outcome = got.Outcome
 		answer.Spent.readServerTiming(got.Header("Server-Timing"))
 		switch {

@@ -333,6 +333,9 @@ func (w *worker) compose(s *Sample, size int) *Request {
 	s.Router = uint8(r.Endpoint)
 	if s.Kind.Writes() {
 		r.ID = appendRequestID(r.ID, uint64(w.Start.UnixNano()), s.Version)
+		if w.Plan.SDKIDs {
+			r.SDKAttempt = int(s.Attempt) + 1
+		}
 	}
 	if t := &w.dealer.Transfers; s.Kind == Transfer {
 		r.Payees, r.Value, s.Units = t.payeesOf(s), append(r.Value, filler()[:t.Bytes]...), uint16(t.Units())

@@ -25,6 +25,9 @@ type Plan struct {
 	// If there are GameServers, each request is sent by one of them, and waits for one of its PoolSize connections.
 	// Streams with no Retries of their own then retry as the AWS SDKs do.
 	GameServers, PoolSize int
+
+	// With SDKIDs, a write has only the ID and the count of attempts that an SDK gives it, and no ID of the application's own.
+	SDKIDs bool
 }
 
 // A Stream is one kind of traffic.

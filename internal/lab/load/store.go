@@ -34,6 +34,7 @@ type Request struct {
 	Endpoint       int // counted round the target's
 	Table          string
 	Key, Value, ID []byte
+	SDKAttempt     int      // of a write, from 1, if the plan has SDKIDs
 	Version        uint64   // of a write
 	Payees         []uint32 // of a Transfer
 	Sorted         bool     // as in Plan

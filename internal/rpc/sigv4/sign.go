@@ -1,6 +1,7 @@
 package sigv4
 
 import (
+	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -33,6 +34,18 @@ func (s *Signer) Sign(header HeaderSetter, host, target string, body []byte, now
 // SignWrite is Sign, and also sets and signs X-Heatsink-Request-Id unless the ID is empty.
 // Were it left unsigned, whoever saw the request could apply it again under another.
 func (s *Signer) SignWrite(header HeaderSetter, host, target, id string, body []byte, now time.Time) {
+	s.sign(header, host, target, identity{own: id}, body, now)
+}
+
+// SignAsSDK is SignWrite for a write that has only what an AWS SDK gives it: the ID of the call, and which attempt this is, from 1.
+func (s *Signer) SignAsSDK(header HeaderSetter, host, target, id string, attempt int, body []byte, now time.Time) {
+	s.sign(header, host, target, identity{invocation: id, count: "attempt=" + strconv.Itoa(attempt)}, body, now)
+}
+
+// An identity holds the values of the headers that tell writes apart. Those that are empty are left out.
+type identity struct{ invocation, count, own string }
+
+func (s *Signer) sign(header HeaderSetter, host, target string, id identity, body []byte, now time.Time) {
 	stamp := now.UTC().Format(timeLayout)
 	key := s.key.Load()
 	if key == nil || key.scope[:dayLength] != stamp[:dayLength] {
@@ -42,22 +55,24 @@ func (s *Signer) SignWrite(header HeaderSetter, host, target, id string, body []
 
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
-	canonical := (*buffer)[:0]
-	for _, part := range []string{"POST\n/\n\nhost:", host, "\nx-amz-date:", stamp, "\nx-amz-target:", target} {
-		canonical = append(canonical, part...)
+	canonical, names := append((*buffer)[:0], "POST\n/\n\n"...), make([]byte, 0, 128)
+	for _, field := range [...]struct{ name, value string }{ // in the order of their names
+		{"amz-sdk-invocation-id", id.invocation}, {"amz-sdk-request", id.count},
+		{"host", host}, {"x-amz-date", stamp}, {"x-amz-target", target}, {"x-heatsink-request-id", id.own},
+	} {
+		if field.value == "" {
+			continue
+		}
+		canonical = append(append(canonical, field.name...), ':')
+		canonical = append(append(canonical, Normalize([]byte(field.value))...), '\n')
+		if names = append(append(names, ';'), field.name...); field.name != "host" {
+			header.Set(field.name, field.value)
+		}
 	}
-	signedHeaders := "host;x-amz-date;x-amz-target"
-	if id != "" {
-		signedHeaders = "host;x-amz-date;x-amz-target;x-heatsink-request-id"
-		canonical = append(canonical, "\nx-heatsink-request-id:"...)
-		canonical = append(canonical, Normalize([]byte(id))...)
-		header.Set("X-Heatsink-Request-Id", id)
-	}
-	canonical = append(append(append(canonical, "\n\n"...), signedHeaders...), '\n')
+	names = names[1:]
+	canonical = append(append(append(canonical, '\n'), names...), '\n')
 	signature := key.sign(appendPayloadHash(canonical, body), []byte(stamp))
 
 	header.Set("Content-Type", ContentType)
-	header.Set("X-Amz-Target", target)
-	header.Set("X-Amz-Date", stamp)
-	header.Set("Authorization", algorithm+" Credential="+s.id+"/"+key.scope+", SignedHeaders="+signedHeaders+", Signature="+string(signature))
+	header.Set("Authorization", algorithm+" Credential="+s.id+"/"+key.scope+", SignedHeaders="+string(names)+", Signature="+string(signature))
 }

@@ -81,6 +81,16 @@ func TestSignsARequestIDAsTheSDKDoes(t *testing.T) {
 	}
 }
 
+func TestSignsAnSDKsIDAndCountAsTheSDKDoes(t *testing.T) {
+	got, want := http.Header{}, signedBySDK(t, signingRegion, http.Header{"Amz-Sdk-Invocation-Id": {"id"}, "Amz-Sdk-Request": {"attempt=2"}})
+	NewSigner(testID, testSecret).SignAsSDK(got, testHost, testTarget, "id", 2, testBody, noon)
+	for _, name := range []string{"Authorization", "Amz-Sdk-Invocation-Id", "Amz-Sdk-Request"} {
+		if got.Get(name) != want.Get(name) {
+			t.Errorf("got  %s\nwant %s", got.Get(name), want.Get(name))
+		}
+	}
+}
+
 func TestVerifiesTheSDKInAnyRegion(t *testing.T) {
 	var v Verifier
 	for _, region := range []string{"us-east-1", "moon", "us-east-1"} {
