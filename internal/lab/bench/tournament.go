@@ -39,7 +39,7 @@ var tournamentPresets = presets{
 	{"backup", "--backup=300", "Backups start with the surge, and run until it ends."},
 	{"no-surge", "--hot-keys=0", "Nothing happens, so the ratios show the machine's noise."},
 	sdkPreset,
-	{"write-storm", "--game-servers=20 --sdk-ids=true --overload=4 --hot-share=0.85 --hot-reads=0", "Unchanged SDKs write the hot keys at four times the budget, so most of those writes are throttled."},
+	{"write-storm", "--game-servers=20 --sdk-ids=true --overload=4 --hot-share=0.9 --hot-reads=0", "Unchanged SDKs write the hot keys at four times the budget, so most of those writes are throttled."},
 	{"quick", "--warm-up=2s --calm=5s --surge=10s", "The same loads in 17 seconds."},
 	{"laptop", "--budget=2000 --steady=2 --quiet-rate=200 --nodes=3 --routers=1 --controls=1 --openings=3", "Small enough for a few cores."},
 }

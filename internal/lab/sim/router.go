@@ -128,7 +128,7 @@ func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answ
 	r.setAlarm()
 }
 
-// shed refuses a request as package dynamo does: at once, unless it is a write that may be a retry.
+// shed refuses a request as package dynamo does: at once, unless it is a write that has an ID.
 func (r caller) shed(t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if !req.MayRepeat {
 		answer(routing.Shed())

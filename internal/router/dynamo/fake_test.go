@@ -47,8 +47,6 @@ type fakeCluster struct {
 	hot       map[uint64]bool                 // hashes to shed
 	asked     int                             // whether to
 	intercept func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
-	justHot   bool                            // they have only just begun to be shed
-	lots      []float64                       // that writes have brought
 	pageUnits uint32
 	budget    uint64 // for reads; it is reported, and not enforced
 	forgotten func(name string)
@@ -181,11 +179,6 @@ func (t *fakeTable) Shed(hash uint64, _ item.Key, _ bool) (reply *wire.Reply) {
 		}
 	})
 	return reply
-}
-
-func (t *fakeTable) ShedByLot(hash uint64, key item.Key, lot float64, _ time.Duration) (_ *wire.Reply, throughout bool) {
-	t.with(func() { t.lots, throughout = append(t.lots, lot), !t.justHot })
-	return t.Shed(hash, key, true), throughout
 }
 
 func (*fakeTable) ShedsByItem(uint64) bool { return false }

@@ -197,29 +197,34 @@ func TestAWideTransactionIsRuledOutByAFewOfItsItems(t *testing.T) {
 }
 
 func TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored(t *testing.T) {
-	d := openDoor(t)
-	first := func(id string) answer {
-		return d.call("UpdateItem", payAnn, sdkIDHeader, id, sdkCountHeader, "attempt=1; max=3")
+	for call, c := range map[string]struct{ body, answer string }{
+		"UpdateItem":     {payAnn, `{'Attributes':{'gold':{'N':'1'}}}`},
+		"BatchWriteItem": {`{'RequestItems':{'players':[` + putAnnEntry + `]}}`, `{'UnprocessedItems':{}}`},
+	} {
+		t.Run(call, func(t *testing.T) {
+			d, inquiries := openDoor(t), 0
+			first := func(id string) answer {
+				return d.call(call, c.body, sdkIDHeader, id, sdkCountHeader, "attempt=1; max=3")
+			}
+			first("stored").is(c.answer)
+			d.with(func() { d.hot[hashOf("ann")] = true })
+			for _, d.skew = range []time.Duration{0, time.Minute, -time.Minute} {
+				first("stored").is(c.answer)
+			}
+			d.interceptWith(func(r *wire.Request) *wire.Reply {
+				if inquiries++; r.Kind != wire.Request_INQUIRY || len(r.Body) > 0 || r.Attempt != 1 {
+					t.Errorf("a write that was shed cost its leader %v", r)
+				}
+				return nil
+			})
+			first("new").fails(400, "ProvisionedThroughputExceededException", "").has("X-Heatsink-Refusal", "hot-key")
+			d.with(func() {
+				if inquiries != 1 {
+					t.Errorf("its leader was asked %d times, and must log one denial", inquiries)
+				}
+			})
+		})
 	}
-	first("stored").is(`{'Attributes':{'gold':{'N':'1'}}}`)
-	d.with(func() { d.hot[hashOf("ann")], d.justHot = true, true })
-	first("stored").is(`{'Attributes':{'gold':{'N':'1'}}}`)
-	first("new").fails(400, "ProvisionedThroughputExceededException", "")
-	d.with(func() {
-		if d.lots[0] != d.lots[1] || d.lots[0] == d.lots[2] {
-			t.Errorf("two copies and another write drew %v", d.lots)
-		}
-		d.justHot = false
-	})
-	d.call("UpdateItem", payAnn, sdkIDHeader, "stored", sdkCountHeader, "attempt=1", "Via", "1.1 proxy").is(`{'Attributes':{'gold':{'N':'1'}}}`)
-	d.skew = time.Minute
-	first("stored").is(`{'Attributes':{'gold':{'N':'1'}}}`)
-	d.skew = 0
-	d.interceptWith(func(r *wire.Request) *wire.Reply {
-		t.Errorf("a first attempt that no router would have let through cost its leader a %v", r.Kind)
-		return nil
-	})
-	first("later").fails(400, "ProvisionedThroughputExceededException", "")
 }
 
 func TestAnUnprocessedItemIsWrittenOnlyByASmallerBatch(t *testing.T) {

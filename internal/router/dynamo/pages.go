@@ -87,8 +87,8 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return c.misfit(Read, &c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
-		if _, err := c.askToShed(p.cursor.Hash, nil, false); err != nil {
-			return err
+		if c.askToShed(p.cursor.Hash, nil, false) {
+			return &c.shed
 		}
 	}
 	if !c.mayWait {

@@ -123,7 +123,7 @@ func TestNoBodyTakesManyTimesItsSize(t *testing.T) {
 		{"TransactWriteItems", filled(`{'TransactItems':[`, `{}`, `]}`)},
 		{"BatchGetItem", filled(`{'RequestItems':{'players':{'Keys':[`, `{}`, `]}}}`)},
 	} {
-		r := d.repeater(c[0], c[1])
+		r := d.repeater(c[0], c[1], true)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		response := r.send()
@@ -306,12 +306,15 @@ type repeater struct {
 	request, response []byte
 }
 
-func (d *door) repeater(call, body string) *repeater {
+func (d *door) repeater(call, body string, withID bool) *repeater {
 	if body = strings.ReplaceAll(body, "'", `"`); !strings.Contains(call, ".") {
 		call = dynamoDB + call
 	}
-	header := http.Header{"Host": {d.address}, "Content-Length": {fmt.Sprint(len(body))}, "Amz-Sdk-Invocation-Id": {"0b9c4f5e-3a51-4c56-9d0e-7f1f6f0c2a11"}}
-	header.Set("Amz-Sdk-Request", "attempt=1; max=3")
+	header := http.Header{"Host": {d.address}, "Content-Length": {fmt.Sprint(len(body))}}
+	if withID {
+		header.Set(sdkIDHeader, "0b9c4f5e-3a51-4c56-9d0e-7f1f6f0c2a11")
+		header.Set(sdkCountHeader, "attempt=1; max=3")
+	}
 	d.signer.Sign(header, d.address, call, []byte(body), time.Now())
 	request := bytes.NewBufferString("POST / HTTP/1.1\r\n")
 	header.Write(request)
@@ -324,20 +327,23 @@ func (r *repeater) send() []byte {
 	return r.response[:n]
 }
 
-// It isn't parallel, since it counts all that the process allocates.
-func TestARefusalAllocatesNothing(t *testing.T) {
+// A write's leader is asked about its ID. That takes the question and a copy of the key, whatever else the write has, and no more is decoded.
+func TestARefusalAllocatesNothingButItsInquiry(t *testing.T) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("the race detector makes pools forget")
 	}
 	d := startDoor(t, Config{}, func(*Server) {})
 	d.with(func() { d.hot[hashOf("ann")] = true })
+	d.interceptWith(func(*wire.Request) *wire.Reply { return hotKeyReply })
 	for call, body := range map[string]string{"GetItem": getAnn, "PutItem": putWith(text(6000)), "UpdateItem": payAnn} {
-		r := d.repeater(call, body)
-		if response := r.send(); !bytes.Contains(response, []byte("hot-key")) {
-			t.Fatalf("got %s", response)
-		}
-		if n := testing.AllocsPerRun(50, func() { r.send() }); n > 0 {
-			t.Errorf("refusing a %s takes %v allocations", call, n)
+		for withID, most := range map[bool]float64{false: 0, true: 6} {
+			r := d.repeater(call, body, withID)
+			if response := r.send(); !bytes.Contains(response, []byte("hot-key")) {
+				t.Fatalf("got %s", response)
+			}
+			if n := testing.AllocsPerRun(50, func() { r.send() }); n > most || call == "GetItem" && n > 0 {
+				t.Errorf("refusing a %s takes %v allocations (it has an ID: %t)", call, n, withID)
+			}
 		}
 	}
 }
@@ -365,7 +371,7 @@ func BenchmarkDoor(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/shed=%t", c.name, hot), func(b *testing.B) {
 				d, reply := startDoor(b, Config{}, func(*Server) {}), &wire.Reply{Status: wire.Reply_DONE, Body: c.reply}
 				d.with(func() { d.hot[hashOf("ann")], d.intercept = hot, func(*wire.Request) *wire.Reply { return reply } })
-				r := d.repeater(c.call, c.body)
+				r := d.repeater(c.call, c.body, true)
 				for b.ReportAllocs(); b.Loop(); {
 					r.send()
 				}

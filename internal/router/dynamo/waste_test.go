@@ -104,13 +104,25 @@ func TestHugeExpressionsAreWasteThoughTheyAreServed(t *testing.T) {
 	d.call("PutItem", putWith(text(390_000))).is(`{}`)
 }
 
-func TestOnlyARetryOrAProxiedBatchIsTooDearToThrottle(t *testing.T) {
+func TestABatchFarOverItsBudgetIsThrottledOnlyIfNoAttemptWasStored(t *testing.T) {
 	d := openDoor(t)
+	batch := `{'RequestItems':{'players':[{'PutRequest':{'Item':{'pk':{'S':'ann'},'pad':` + text(2*quickBytes) + `}}}]}}`
+	d.call("BatchWriteItem", batch, sdkIDHeader, "stored", sdkCountHeader, "attempt=1").is(`{'UnprocessedItems':{}}`)
 	d.server.waste.mu.Lock()
 	d.server.waste.debts = map[account]*debt{{table: 1, write: true}: {repaid: time.Now().Add(time.Hour), refusal: overBudget}}
 	d.server.waste.mu.Unlock()
-	batch := `{'RequestItems':{'players':[{'PutRequest':{'Item':{'pk':{'S':'ann'},'pad':` + text(2*quickBytes) + `}}}]}}`
-	d.call("BatchWriteItem", batch, sdkIDHeader, "id", sdkCountHeader, "attempt=1").has("X-Heatsink-Refusal", "table-budget")
-	d.call("BatchWriteItem", batch, sdkIDHeader, "id", sdkCountHeader, "attempt=1", "Via", "1.1 proxy").has("X-Heatsink-Refusal", "busy")
-	d.call("BatchWriteItem", batch, sdkIDHeader, "id", sdkCountHeader, "attempt=2").has("X-Heatsink-Refusal", "busy")
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if string(r.RequestId) != "stored" && r.Kind != wire.Request_INQUIRY {
+			t.Errorf("a batch that its table can't afford cost its leader a %v", r.Kind)
+		}
+		return nil
+	})
+	for _, count := range []string{"attempt=1", "attempt=2"} {
+		d.call("BatchWriteItem", batch, sdkIDHeader, "stored", sdkCountHeader, count).is(`{'UnprocessedItems':{}}`)
+		began := time.Now()
+		d.call("BatchWriteItem", batch, sdkIDHeader, "new", sdkCountHeader, count).has("X-Heatsink-Refusal", "table-budget")
+		if took := time.Since(began); took < wastePause {
+			t.Errorf("it could be sent again after %v", took)
+		}
+	}
 }
