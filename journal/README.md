@@ -71,6 +71,7 @@ wrong answers don't suffer from that. Latencies do.
 - [refilling](refilling.md): what really limited a refill, and why a follower may send a snapshot
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
+- [checking-every-throttle](checking-every-throttle.md): asking the leader before any write is throttled, and what that costs bystanders
 - [request-ids](request-ids.md): remembering every write for ten minutes
 - [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log

@@ -121,7 +121,7 @@ Before a router throttles a write that may be a retry, it asks the key's leader 
 | has neither | the refusal. A retry has the same chance of being admitted as a first attempt, if its date or its SDK's count shows it to be later than the last that was throttled |
 | can't be asked, or has disks too slow or too full to record its answer | a 503 |
 
-A write may be a retry unless it has no ID, or its ID is an SDK's and `amz-sdk-request` says `attempt=1`. So every write with an `X-Heatsink-Request-Id` is checked. A first attempt is too, since a proxy may repeat it, unless [every router would have shed it](bugs/k16-repeated-first-attempt-throttled-but-stored.md).
+Every write that has an ID is [checked](checking-every-throttle.md), even an SDK's first attempt, since a proxy may repeat it.
 If your application's last answer is a 500 or a 503, or there is none, the write may have been stored: send it again under the same ID.
 
 A client may time out as soon as it likes. Once its retry has been throttled, no attempt that it has hung up on is stored. A router sends on no write whose client has closed its connection, or the sending half of it.

@@ -43,3 +43,7 @@ func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
 func TestNoWriteThatWasRejectedForItsTableIsStored(t *testing.T) {
 	play(t, "retries/write_rejected_before_its_table_is_stored.py")
 }
+
+func TestNoLateCopyOfAShedWriteIsStored(t *testing.T) {
+	replay(t, "retries/late_copy_of_a_shed_write_is_stored.py")
+}

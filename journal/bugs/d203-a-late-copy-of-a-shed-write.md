@@ -9,3 +9,5 @@
 **Fix.** One that a proxy has marked is now always checked. The rest is open, as a part of K16.
 
 **Test.** `TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored`.
+
+**How it ended.** Fixed, with K16: [every throttled write that has an ID is checked](../checking-every-throttle.md).

@@ -9,3 +9,5 @@
 **Fix.** A write that is dated ahead is always checked, which costs a fast clock about 8 ms for each refusal. A repeat that comes just as its date does is open, as a part of K16.
 
 **Test.** `TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored`.
+
+**How it ended.** Fixed, with K16: [every throttled write that has an ID is checked](../checking-every-throttle.md).

@@ -11,3 +11,5 @@
 **Test.** `TestOnlyARetryOrAProxiedBatchIsTooDearToThrottle`.
 
 **A doubt.** `experiments/refusals/batches_over_budget.py` (at `539f7ade`) passed once after the fix. It then failed in an independent tester's one run at `9ceb035f`, on overloaded cores: 107 of 236 refusals were `busy`. That was not traced. In two later runs, on busy cores too, none of 4,817 refusals was `busy`.
+
+**Later.** Once [every throttled write was checked](../checking-every-throttle.md), this would have come back. So such a batch is now decoded, and its items' leaders are asked. First attempts and retries alike get `table-budget`. The test is now `TestABatchFarOverItsBudgetIsThrottledOnlyIfNoAttemptWasStored`.

@@ -52,3 +52,9 @@ Checking every first attempt would close them, at the cost that the table gives.
 
 **An attempt.** With every first attempt checked, `e2e/scripts/retries/late_copy_of_a_shed_write_is_stored.py` found 0 of 38 throttled writes stored, against 29 of 34 without. It takes one line: `showsRepeats` returns `mayRepeat`.
 It was not kept, since routers are required to shed first attempts by themselves, and three tests hold them to that: `TestARefusalAllocatesNothing`, `TestOnlyARetryOrAProxiedBatchIsTooDearToThrottle` and the first one above. Its cost in a full storm was not measured.
+
+## How it ended
+
+Fixed. [Every throttled write that has an ID is checked](../checking-every-throttle.md), so all four cases are gone, and so are the lots and the past hints.
+
+**Tests.** `TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored`, `TestABatchFarOverItsBudgetIsThrottledOnlyIfNoAttemptWasStored`, and on real processes `TestNoLateCopyOfAShedWriteIsStored`.
