@@ -1,21 +1,11 @@
-"""The rigs of the runbooks and of single attempts, and a proxy that holds writes back."""
-import http.server, os, sys
+"""Adds a proxy that holds writes back to rig.machines and rig.attempts."""
+import http.server
 from rig.attempts import *
 from rig.machines import *
 
 
 def has(flag):
     return "--" + flag in sys.argv
-
-
-def at_level_3(*sizes, **flags):
-    c = Site(*sizes, bin=OLD, **flags)
-    pmap(c.stop, list(c.argv))
-    c.bin = BIN
-    for n in c.argv:
-        c.start(n, BIN)
-    c.ready()
-    return c
 
 
 class Holder:
