@@ -6,7 +6,7 @@
 
 Loss of backups; operator's action. Source: `docs/backups.md`.
 
-**How it showed.** In `e2e/scripts/backups/copied_cluster_deletes_sets.py`, a copy with a short `--backup-keep` deleted the first cluster's only set.
+**How it showed.** In `experiments/operator/copied_cluster_deletes_sets.py` (at `539f7ade`), a copy with a short `--backup-keep` deleted the first cluster's only set. That script tried new addresses, which is fixed, and its copy no longer became ready under 0.4.
 
 **Cause.** A set belongs to a schedule's ID, which is in the catalog, and so in each copy of it.
 
