@@ -2,6 +2,19 @@
 
 One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../../docs/known-issues.md) say how to avoid those that are open.
 
+A label's letter is the kind of harm that was first seen, and its number only tells it from others:
+
+| letter | stands for |
+|---|---|
+| D | **data** that is lost, or a wrong answer |
+| H | a **hang** or a crash, or a majority that doesn't serve |
+| F | **fairness**: bystanders that are refused or wait, budgets and overload |
+| S | **security** |
+| K | a **known** issue of 0.3 that had no label yet, of any kind. No new bug gets this letter |
+
+The numbers have gaps, and two letters can share one. A label such as P60 is no bug, but a promise that [the independent check](../../e2e/promises/verdicts.go) numbers.
+The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade` is the last commit that has the others: `git show 539f7ade:experiments/…` prints one.
+
 **Lost data and wrong answers**
 
 | | what happened | state |
@@ -273,7 +286,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D343](d343-a-set-is-complete-without-a-backup.md) | a set was still listed as complete once one of its backups had been deleted | fixed |
 | [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | fixed |
 | [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
-| [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | **partly open** |
+| [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | fixed |
 | [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
 | [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
 | [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
@@ -317,8 +330,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H81](h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
 | [H88](h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed |
 | [D174](d174-retry-after-going-back.md) | after going back to 0.3, a transaction's retry was rejected as a mismatch | fixed |
-| [D203](d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
-| [D204](d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
+| [D203](d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | fixed |
+| [D204](d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | fixed |
 | [D205](d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
 | [H190](h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | **open** |
 | [F139](f139-a-deaf-leader-after-another-cut.md) | writes can wait 1.9 s after a one-way cut that closely follows another cut | **open** |

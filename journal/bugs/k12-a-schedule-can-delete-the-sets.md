@@ -6,7 +6,7 @@
 
 Loss of backups; operator's action. Source: `docs/backups.md`.
 
-**How it showed.** In `e2e/scripts/backups/copied_cluster_deletes_sets.py`, a copy with a short `--backup-keep` deleted the first cluster's only set.
+**How it showed.** In `experiments/operator/copied_cluster_deletes_sets.py` (at `539f7ade`), a copy with a short `--backup-keep` deleted the first cluster's only set. That script tried new addresses, which is fixed, and its copy no longer became ready under 0.4.
 
 **Cause.** A set belongs to a schedule's ID, which is in the catalog, and so in each copy of it.
 
@@ -32,4 +32,4 @@ That a deleted table's backups expire is what `--backup-keep` asks for, and stay
 The attempt above stands, with its price: a set records its `--backup-keep`, and no schedule deletes it sooner. A copy also finishes no backup that the original had begun. [Backup writers](../backup-writers.md) has both.
 Checksums that a schedule doesn't read give no wrong answer, since a restore checks them.
 
-**Tests.** `TestNoScheduleDeletesASetSoonerThanItWasToBeKept` replaces the marked test. See also `TestACopyFinishesNothingThatTheOriginalHadBegun`.
+**Tests.** `TestNoScheduleDeletesASetSoonerThanItWasToBeKept` replaces the marked test. See also `TestACopyFinishesNothingThatTheOriginalHadBegun`. `e2e/scripts/backups/copied_cluster_deletes_sets.py` now starts a copy at the same addresses: 0.4 deletes the set, and this release keeps it.
