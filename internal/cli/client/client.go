@@ -86,12 +86,32 @@ type Request struct {
 	ID     []byte // a write's request ID, if any
 	Body   []byte
 	Timed  bool // ask for a Server-Timing header
+	Lease  Lease
+}
+
+// A Lease confines a write to one table, and to a time. The zero Lease confines nothing.
+type Lease struct {
+	TableID string    // routers reject the write for any other table, such as a later one of the same name
+	Until   time.Time // no attempt is signed after it, however long the process has been paused
+}
+
+// ErrLeaseEnded is for an attempt that was not sent.
+var ErrLeaseEnded = errors.New("the write's lease has ended")
+
+// endedBy goes by both clocks, since the monotonic one stands still in a machine that sleeps.
+func (l Lease) endedBy(now time.Time) bool {
+	return !l.Until.IsZero() && (now.After(l.Until) || now.Round(0).After(l.Until))
 }
 
 // Send makes one attempt.
 func (c *Client) Send(r Request, answer *Answer) { c.send(r, answer, itemTimeout) }
 
 func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
+	now := time.Now()
+	if r.Lease.endedBy(now) {
+		answer.Outcome, answer.failure = Unsent, ErrLeaseEnded
+		return
+	}
 	router := c.routers[r.Router%len(c.routers)]
 	req := fasthttp.AcquireRequest()
 	defer fasthttp.ReleaseRequest(req)
@@ -107,7 +127,7 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 		req.Header.Set("X-Heatsink-Timing", "1")
 	}
 	req.SetBodyRaw(r.Body)
-	c.signer.SignWrite(&req.Header, host, r.Target, string(r.ID), r.Body, time.Now())
+	c.signer.SignWriteTo(&req.Header, host, r.Target, string(r.ID), r.Lease.TableID, r.Body, now)
 
 	answer.Outcome = NoAnswer
 	if answer.failure = router.DoTimeout(req, &answer.resp, timeout); answer.failure == nil {
@@ -134,6 +154,11 @@ func (c *Client) Insist(ctx context.Context, target string, in, out any) error {
 
 // CallAs is Call under the given request ID, for a caller that may repeat the call.
 func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) error {
+	return c.CallUnder(ctx, Lease{}, id, target, in, out)
+}
+
+// CallUnder is CallAs for a write that has a lease. It gives up with ErrLeaseEnded.
+func (c *Client) CallUnder(ctx context.Context, lease Lease, id, target string, in, out any) error {
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
@@ -150,8 +175,10 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 		}
 		router = c.nextRouter(router, failed)
 		began := time.Now()
-		c.send(Request{Router: router, Target: target, ID: []byte(id), Body: body}, &answer, timeout)
-		if answer.fromBalancer() {
+		c.send(Request{Router: router, Target: target, ID: []byte(id), Body: body, Lease: lease}, &answer, timeout)
+		if answer.Outcome == Unsent {
+			return answer.failure
+		} else if answer.fromBalancer() {
 			answer.Outcome = NoAnswer
 		}
 		if failed[router] = !answer.Outcome.OverLimit(); answer.Outcome != NoAnswer {

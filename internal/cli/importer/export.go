@@ -2,23 +2,19 @@ package importer
 
 import (
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"os"
-	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 )
-
-// manifestName is the file in which DynamoDB lists an export's files of items.
-const manifestName = "manifest-files.json"
 
 // A file holds items, one to a line, gzipped.
 type file struct {
@@ -33,18 +29,22 @@ type Export struct {
 	Bytes int64 // as stored
 	// Checked is whether there was a manifest, which shows that no file is missing or damaged.
 	Checked bool
+	summary *summary // if it has one
 }
 
 // Open finds the export in or under the folder, and reads it through once to check it.
 func Open(dir string) (*Export, error) {
-	var manifests, others []string
+	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+		return nil, fmt.Errorf("%s is a file: name the folder that holds the export", dir)
+	}
+	var homes, others []string
 	export := new(Export)
-	err := filepath.WalkDir(filepath.Clean(dir)+"/", func(path string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(withManifests(dir)+"/", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
-		case entry.Name() == manifestName:
-			manifests = append(manifests, path)
-		case strings.HasSuffix(path, ".json.gz"):
+		case slices.Contains(ownFiles, entry.Name()):
+			homes = append(homes, filepath.Dir(path))
+		case strings.HasSuffix(path, ".json.gz") && !strings.HasPrefix(entry.Name(), "._"): // macOS leaves such a twin of each file in an archive
 			var f file
 			f, err = measure(path)
 			export.files, export.Bytes = append(export.files, f), export.Bytes+f.size
@@ -54,18 +54,19 @@ func Open(dir string) (*Export, error) {
 		return err
 	})
 	slices.SortFunc(export.files, func(a, b file) int { return strings.Compare(a.path, b.path) }) // a walk takes day/x before day-2/x
-	switch {
+	switch homes = slices.Compact(slices.Sorted(slices.Values(homes))); {
 	case err != nil:
-		return nil, err
-	case len(manifests) > 1:
-		return nil, fmt.Errorf("%s holds %d exports: name the folder of one, such as %s", dir, len(manifests), filepath.Dir(manifests[0]))
-	case len(export.files) == 0:
-		return nil, fmt.Errorf("%s holds no .json.gz file: export the whole table, as DynamoDB JSON", dir)
-	case len(manifests) == 0:
-		return export, checkHoldNoItems(others)
+	case len(homes) > 1:
+		err = fmt.Errorf("%s holds %d exports: name the folder of one, such as %s", dir, len(homes), homes[0])
+	case len(homes) == 1:
+		export.Checked, err = true, export.checkManifests(homes[0])
+	default:
+		err = checkHoldNoItems(others)
 	}
-	export.Checked = true
-	return export, export.check(manifests[0])
+	if err == nil && len(export.files) == 0 {
+		err = fmt.Errorf("%s holds no .json.gz file: export the whole table, as DynamoDB JSON", dir)
+	}
+	return export, err
 }
 
 // itemsBegin matches the start of a gzipped file, or of a line of an export.
@@ -105,23 +106,13 @@ func checkHoldNoItems(paths []string) error {
 	return nil
 }
 
-// digest tells the export from others, wherever its folder is.
+// digest tells the export from others, wherever its folder is. The files' order counts, since a key's last line wins.
 func (e *Export) digest() string {
-	var sums []string
+	sum := sha256.New()
 	for _, f := range e.files {
-		sums = append(sums, f.md5)
+		sum.Write([]byte(f.md5))
 	}
-	slices.Sort(sums)
-	return fmt.Sprintf("%x", md5.Sum([]byte(strings.Join(sums, " "))))
-}
-
-// distinctFiles keeps the last of equal ones, since a checkpoint knows a file by its checksum, and the last line of a key must win.
-func (e *Export) distinctFiles() []file {
-	last := map[string]string{}
-	for _, f := range e.files {
-		last[f.md5] = f.path
-	}
-	return slices.DeleteFunc(slices.Clone(e.files), func(f file) bool { return last[f.md5] != f.path })
+	return fmt.Sprintf("export-%x", sum.Sum(nil))
 }
 
 func measure(path string) (file, error) {
@@ -133,37 +124,4 @@ func measure(path string) (file, error) {
 	sum := md5.New()
 	size, err := io.Copy(sum, f)
 	return file{path, size, base64.StdEncoding.EncodeToString(sum.Sum(nil))}, err
-}
-
-func (e *Export) check(manifest string) error {
-	unlisted := map[string]string{}
-	for _, f := range e.files {
-		name := filepath.Base(f.path)
-		if _, twice := unlisted[name]; twice {
-			return fmt.Errorf("%s has the name of another file, so one of them isn't part of this export", f.path)
-		}
-		unlisted[name] = f.md5
-	}
-	lines, err := os.Open(manifest)
-	if err != nil {
-		return err
-	}
-	defer lines.Close()
-	for decoder := json.NewDecoder(lines); ; {
-		var listed struct{ DataFileS3Key, MD5Checksum string }
-		if err := decoder.Decode(&listed); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", manifest, err)
-		}
-		name := path.Base(listed.DataFileS3Key)
-		if sum, found := unlisted[name]; !found || sum != listed.MD5Checksum {
-			return fmt.Errorf("%s is missing, or doesn't match its checksum in %s: copy the export again", name, manifest)
-		}
-		delete(unlisted, name)
-	}
-	for name := range unlisted {
-		return fmt.Errorf("%s is not listed in %s, so it isn't part of this export", name, manifest)
-	}
-	return nil
 }

@@ -1,193 +1,111 @@
-// Package importer fills tables from elsewhere: an [Import] from the files of a DynamoDB export, and a [Copy] from a running
+// Package importer makes tables from elsewhere: an [Import] from the files of a DynamoDB export, and a [Copy] from a running
 // service. It is an ordinary client, so it goes as fast as a table's write budget allows and crowds out nobody else.
+//
+// Both turn their source's description into a [Plan], and fill a destination under a claim. See journal/imports.md.
 package importer
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
-
-	"heatsink/internal/cli/client"
 )
 
-// maxLostRounds bounds the search for the IDs that an import whose checkpoint is lost took after its rejections.
-const maxLostRounds = 8
+// A window is the items between two checkpoints: what is held in memory, and written again after a crash.
+const windowItems, windowBytes = 5000, 16 << 20
 
 // An Import is one export on its way into one table.
 type Import struct {
 	Export     *Export
-	Client     Caller
-	Table      string
-	Checkpoint string // a file; an import that finds it there goes on from it
+	Plan       *Plan
+	To         Target
+	Checkpoint string // a file
+	Budget     int64  // the write budget that a large table has while it is filled
 
 	// These may be read while it runs.
 	Counts
-	Read atomic.Int64 // of the export's bytes
+	Read     atomic.Int64 // of the export's bytes, which are read once to check them and once to write them
+	Replaced atomic.Int64 // lines that a later one of the same key has replaced
 }
 
-// Run returns nil once every item is in the table. It waits out refusals and outages.
-func (im *Import) Run(ctx context.Context) error {
-	table, err := describe(ctx, im.Client, im.Table)
+// Run returns once every item is in the table. It waits out refusals and outages.
+func (im *Import) Run(ctx context.Context) (Outcome, error) {
+	d := &destination{Plan: im.Plan, to: insistentTarget{im.To, &im.Refusals}, digest: im.Export.digest(), checkpointPath: func(string) string { return im.Checkpoint }}
+	if err := d.find(ctx); err != nil {
+		return Outcome{}, err
+	} else if d.stage == ended {
+		im.Skipped.Store(d.saved.Items)
+		return d.outcome(), nil
+	}
+	table, err := im.Plan.build()
 	if err != nil {
-		return err
+		return Outcome{}, err
 	}
-	done, err := im.resume(ctx, table)
+	contents, err := im.Export.checkItems(ctx, table, &im.Read)
 	if err != nil {
-		return err
+		return Outcome{}, err
 	}
-	if items, ok := done.Ended[im.Export.digest()]; ok {
-		im.Skipped.Store(items)
-		return nil
+	im.Read.Store(0)
+	im.Replaced.Store(contents.replaced.count)
+	if err := d.create(ctx); err != nil {
+		return Outcome{}, err
 	}
-	if err := im.announce(ctx, table.TableArn, done); err != nil {
-		return err
+	if err := d.begin(ctx, budgetToFill(contents.units, im.Budget)); err != nil {
+		return Outcome{}, err
 	}
-	for _, f := range im.Export.distinctFiles() {
-		if err := im.load(ctx, f, table, done); err != nil {
-			return fmt.Errorf("%s: %w", f.path, err)
+	im.Skipped.Store(d.saved.Items)
+	var position int64
+	for _, f := range im.Export.files {
+		if position, err = im.load(ctx, d, f, position, contents.replaced); err != nil {
+			return Outcome{}, fmt.Errorf("%s: %w", f.path, err)
 		}
 	}
-	table, err = describe(ctx, im.insistent(), im.Table)
-	if err != nil {
-		return fmt.Errorf("every item has been written, but whether the table is still the same can't be checked: %w", err)
-	} else if table.TableID != done.TableID {
-		return errors.New("the table was deleted and made again during the import, so it lacks items: run the command again")
-	}
-	if err := im.withdraw(ctx, table.TableArn, done); err != nil {
-		return err
-	}
-	done.Ended[done.Export] = im.Written.Load() + im.Skipped.Load()
-	return done.save(im.Checkpoint)
+	err = d.finish(ctx)
+	return d.outcome(), err
 }
 
-func (im *Import) insistent() Caller { return insistent{im.Client, &im.Refusals} }
-
-func (im *Import) resume(ctx context.Context, table description) (*progress, error) {
-	saved, err := readCheckpoint(im.Checkpoint)
-	if err != nil {
-		return nil, err
-	}
-	export := im.Export.digest()
-	done := saved.of(table.TableID)
-	if done == nil {
-		done = &progress{TableID: table.TableID, Export: export, Ended: map[string]int64{}, Written: map[string]int64{}}
-	}
-	_, thisEnded := done.Ended[export]
-	_, lastEnded := done.Ended[done.Export]
-	switch {
-	case thisEnded:
-	case table.RestoreSummary != nil && saved.hasEnded(export):
-		return nil, fmt.Errorf("this export has been imported before, and the table was restored from a backup, so it may have these items already, "+
-			"and later writes that they would overwrite. To import them all the same, delete %s", im.Checkpoint)
-	case done.Export == export:
-	case lastEnded:
-		done.Export, done.Prefix, done.Covered, done.Written = export, "", nil, map[string]int64{}
-	default:
-		return nil, fmt.Errorf("%s is of an unfinished import of another export, or of an earlier release. A router may still hold one of its batches, "+
-			"which would overwrite these items: delete that file once the import has been stopped for 15 minutes", im.Checkpoint)
-	}
-	if done.Prefix == "" {
-		if err := im.Export.checkLines(ctx, &im.Read); err != nil {
-			return nil, err
-		}
-		done.Prefix, done.Covered = cryptorand.Text(), saved.unfinished(export)
-	}
-	return done, done.save(im.Checkpoint)
-}
-
-func (im *Import) load(ctx context.Context, f file, table description, done *progress) error {
-	im.Skipped.Add(done.Written[f.md5])
-	return f.windows(done.Written[f.md5], &im.Read, func(w *window) error {
-		w.findReplaced(table.KeySchema)
-		if err := im.coverEarlierRuns(ctx, f, w, done); err != nil {
+// load takes the position in the export of the file's first item, and returns that of the next file's.
+func (im *Import) load(ctx context.Context, d *destination, f file, position int64, replaced *positions) (int64, error) {
+	var window []entry
+	size := 0
+	flush := func() error {
+		if len(window) == 0 {
+			return nil
+		} else if err := im.send(ctx, d, window); err != nil {
 			return err
 		}
-		// Those may have been repeats, with no effect on an item that has changed since.
-		err := w.send(ctx, f.ids(done.Prefix, done.Rejections), func(ctx context.Context, id string, batch []writeRequest) error {
-			return im.writeBatch(ctx, im.Client, im.Table, id, batch)
-		})
-		if isInvalid(err) {
-			done.Rejections++
-			return errors.Join(err, done.save(im.Checkpoint))
-		} else if err != nil {
-			return err
-		}
-		for _, replaced := range w.replaced {
-			if replaced { // it counts, as one does that a later window replaces
-				im.Written.Add(1)
-			}
-		}
-		done.Written[f.md5] += int64(len(w.items))
-		done.Rejections = 0
-		return done.save(im.Checkpoint)
-	})
-}
-
-// isInvalid reports whether an item was rejected. A table may repeat that under the same ID, even once its cause is gone.
-func isInvalid(err error) bool {
-	return client.IsType(err, "ValidationException") || client.IsType(err, "ItemCollectionSizeLimitExceededException")
-}
-
-// inRound gives an ID a successor for each rejection.
-func inRound(id string, rejections int) string {
-	if rejections == 0 {
-		return id
+		d.saved.Position, d.saved.Items, window, size = position, d.saved.Items+int64(len(window)), nil, 0
+		return d.save()
 	}
-	return fmt.Sprint(id, "+", rejections)
-}
-
-func (f file) ids(prefix string, rejections int) string {
-	return inRound(prefix, rejections) + "/" + f.md5
-}
-
-// coverEarlierRuns sends a window under all the IDs with which a router may still hold its batches, so that those become repeats.
-func (im *Import) coverEarlierRuns(ctx context.Context, f file, w *window, done *progress) (err error) {
-	for _, prefix := range done.Covered {
-		for round, rejected := 0, true; rejected && round < maxLostRounds; round++ {
-			if rejected, err = im.cover(ctx, w, f.ids(prefix, round)); err != nil {
-				return err
-			}
-		}
-	}
-	if done.Rejections > 0 { // that run had covered the one before it
-		_, err = im.cover(ctx, w, f.ids(done.Prefix, done.Rejections-1))
-	}
-	return err
-}
-
-func (im *Import) cover(ctx context.Context, w *window, ids string) (anyRejected bool, _ error) {
-	var rejected atomic.Bool
-	err := w.send(ctx, ids, func(ctx context.Context, id string, batch []writeRequest) error {
-		if err := new(Counts).writeBatch(ctx, im.Client, im.Table, id, batch); !isInvalid(err) {
-			return err
-		}
-		rejected.Store(true)
-		for i := range batch { // a rejection says nothing of the batch's other items
-			if err := new(Counts).writeBatch(ctx, im.Client, im.Table, id, batch[i:i+1]); err != nil && !isInvalid(err) {
-				return err
-			}
-		}
-		return nil
-	})
-	return rejected.Load(), err
-}
-
-// send cuts a window into the same batches in every run, and names each by its first item's number.
-func (w *window) send(ctx context.Context, ids string, write func(ctx context.Context, id string, batch []writeRequest) error) error {
-	return inBatches(ctx, w.items, func(ctx context.Context, at int, all []writeRequest) error {
-		var batch []writeRequest
-		for i, it := range all {
-			if !w.replaced[at+i] {
-				batch = append(batch, it)
-			}
-		}
-		if len(batch) == 0 {
+	err := f.eachLine(ctx, &im.Read, func(line int64, text []byte) error {
+		at := position
+		if position++; at < d.saved.Position || replaced.has(at) {
 			return nil
 		}
-		if err := write(ctx, fmt.Sprint(ids, "/", w.first+int64(at)), batch); err != nil {
-			return fmt.Errorf("lines %d to %d: %w", w.lines[at], w.lines[at+len(all)-1], err)
+		p, err := parseLine(text)
+		if err != nil {
+			return errFileChanged
+		}
+		if window, size = append(window, entry{at, line, p}), size+len(text); len(window) < windowItems && size < windowBytes {
+			return nil
+		}
+		return flush()
+	})
+	if errors.Is(err, errFileChanged) {
+		return 0, fmt.Errorf("%w: delete the table, and run the command again", err)
+	} else if err != nil {
+		return 0, err
+	}
+	err = flush()
+	return position, err
+}
+
+// send cuts a window into the same batches in every run, and names each by its first item's position.
+func (im *Import) send(ctx context.Context, d *destination, window []entry) error {
+	return inBatches(ctx, window, func(ctx context.Context, batch []entry) error {
+		first, last := batch[0], batch[len(batch)-1]
+		if err := im.writeBatch(ctx, d.claim, d.Name, fmt.Sprint(d.requestID(), "/", first.position), batch); err != nil {
+			return fmt.Errorf("lines %d to %d: %w", first.line, last.line, explainRejection(err))
 		}
 		return nil
 	})

@@ -6,30 +6,44 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync/atomic"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
-	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
 )
 
-const (
-	windowItems, windowBytes = 5000, 16 << 20
-	// maxLine has room for an item of 400 KB, however much larger its JSON is.
-	maxLine = 16 << 20
-)
+// maxLine has room for an item of 400 KB, however much larger its JSON is.
+const maxLine = 16 << 20
 
-// A window is the items between two checkpoints: what is held in memory, and written again after a crash.
-type window struct {
-	first    int64 // its first item's number in the file, from 1. Blank lines don't count
-	items    []writeRequest
-	lines    []int64      // of each
-	replaced map[int]bool // by a later one of the same key
+// asText drops a byte order mark, and turns the UTF-16 that one announces into UTF-8. It leaves other bytes as they are.
+func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
+
+// readJSON reads a small file that holds one value.
+func readJSON(path string, into any) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(asText(f), maxLine))
+	if err == nil {
+		err = json.Unmarshal(text, into)
+	}
+	if err != nil {
+		return fmt.Errorf("%s can't be read as JSON: %w", path, err)
+	}
+	return nil
 }
 
 type countingReader struct {
@@ -43,88 +57,94 @@ func (r countingReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// windows hands over the file's items but for the first few, and counts the stored bytes that it reads.
-func (f file) windows(skip int64, read *atomic.Int64, take func(*window) error) error {
+var errFileChanged = errors.New("it has changed since the import began")
+
+// eachLine hands over those that aren't blank, and counts the stored bytes that it reads.
+func (f file) eachLine(ctx context.Context, read *atomic.Int64, take func(line int64, text []byte) error) error {
 	stored, err := os.Open(f.path)
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
-	text, err := gzip.NewReader(countingReader{stored, read})
+	sum := md5.New()
+	unzipped, err := gzip.NewReader(countingReader{io.TeeReader(stored, sum), read})
 	if err != nil {
-		return err
+		return fmt.Errorf("it isn't a gzipped file: %w", err)
 	}
-	lines := bufio.NewScanner(text)
+	lines := bufio.NewScanner(asText(unzipped))
 	lines.Buffer(nil, maxLine)
-	w, size, line := &window{first: skip + 1}, 0, int64(1)
+	line := int64(1)
 	for ; lines.Scan(); line++ {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
-		}
-		if skip > 0 {
-			skip--
-			continue
-		}
-		p, err := parseLine(lines.Bytes())
-		if err != nil {
-			return fmt.Errorf("line %d: %w", line, cmp.Or(lines.Err(), err)) // a file that is cut short ends in half a line
-		}
-		w.items, w.lines, size = append(w.items, writeRequest{p}), append(w.lines, line), size+len(lines.Bytes())
-		if len(w.items) == windowItems || size >= windowBytes {
-			if err := take(w); err != nil {
-				return err
-			}
-			w, size = &window{first: w.first + int64(len(w.items))}, 0
+		} else if lines.Err() != nil { // a file that is cut short ends in half a line
+			break
+		} else if err := cmp.Or(ctx.Err(), take(line, lines.Bytes())); err != nil {
+			return err
 		}
 	}
 	if err := lines.Err(); err != nil {
 		return fmt.Errorf("line %d: %w", line, err)
-	} else if len(w.items) == 0 {
-		return nil
+	} else if base64.StdEncoding.EncodeToString(sum.Sum(nil)) != f.md5 {
+		return errFileChanged
 	}
-	return take(w)
+	return nil
 }
 
 func parseLine(line []byte) (p put, err error) {
-	if err = json.Unmarshal(line, &p); err == nil && p.Item == nil {
+	if err = json.Unmarshal(line, &p); err != nil {
+		err = fmt.Errorf(`each line must be one {"Item":{...}}, in DynamoDB JSON, and this one is %.60q: %w`, line, err)
+	} else if p.Item == nil {
 		err = errors.New("it has no Item: only a full export can be imported, not an incremental one")
 	}
 	return p, err
 }
 
-// checkLines comes before anything is sent, since a mended file is another export, which can't follow an unfinished one at once.
-func (e *Export) checkLines(ctx context.Context, read *atomic.Int64) error {
-	defer read.Store(0)
+// contents are what a reading of the whole export has found.
+type contents struct {
+	items, units int64
+	replaced     *positions
+}
+
+// checkItems comes before the table is made, since a mended file is another export, which would need another table.
+func (e *Export) checkItems(ctx context.Context, table *wire.Table, read *atomic.Int64) (c contents, _ error) {
+	keys, err := newKeyLog(e.Bytes)
+	if err != nil {
+		return c, err
+	}
+	defer keys.close()
+	schema, indexes := wire.SchemaOf(table), wire.IndexesOf(table)
 	for _, f := range e.files {
-		if err := f.windows(0, read, func(*window) error { return ctx.Err() }); err != nil {
-			return fmt.Errorf("%s: %w", f.path, err)
+		err := f.eachLine(ctx, read, func(line int64, text []byte) error {
+			it, key, err := checkLine(text, schema, indexes)
+			if err != nil {
+				return fmt.Errorf("line %d: %w", line, err)
+			}
+			c.items, c.units = c.items+1, c.units+int64(item.WriteUnits(it.Size()))*int64(1+len(indexes))
+			return keys.add(key, c.items-1)
+		})
+		if err != nil {
+			return c, fmt.Errorf("%s: %w", f.path, err)
 		}
 	}
-	return nil
+	if c.replaced, err = keys.replaced(c.items); err != nil {
+		return c, err
+	}
+	return c, e.checkCounts(c)
 }
 
-// findReplaced lets a key's last line win. Windows are written in order, but a window's batches side by side.
-func (w *window) findReplaced(schema []request.KeySchemaElement) {
-	later := map[string]bool{}
-	w.replaced = map[int]bool{}
-	for i, it := range slices.Backward(w.items) {
-		if key, ok := keyOf(it.PutRequest.Item, schema); ok {
-			w.replaced[i], later[key] = later[key], true
-		}
+func checkLine(text []byte, schema item.Schema, indexes []index.Index) (item.Item, item.Key, error) {
+	p, err := parseLine(text)
+	if err != nil {
+		return nil, nil, err
 	}
-}
-
-// keyOf gives a key one form, however it is spelled. An item without a valid one is left for the table to reject.
-func keyOf(text json.RawMessage, schema []request.KeySchemaElement) (_ string, ok bool) {
-	var attributes map[string]json.RawMessage
-	if json.Unmarshal(text, &attributes) != nil || len(schema) == 0 {
-		return "", false
+	it, err := item.ParseItem(p.Item)
+	if err != nil {
+		return nil, nil, fmt.Errorf("its Item is not valid DynamoDB JSON: %w", err)
 	}
-	key := object{}
-	for _, k := range schema {
-		key[k.AttributeName] = attributes[k.AttributeName]
+	key, err := schema.KeyOfItem(it)
+	if err != nil {
+		return nil, nil, fmt.Errorf("it doesn't fit the keys that were given for the table: %w", err)
 	}
-	text, _ = json.Marshal(key)
-	parsed, err := item.ParseItem(text)
-	return string(parsed), err == nil
+	return it, key, cmp.Or(it.Validate(), index.CheckPut(indexes, it))
 }

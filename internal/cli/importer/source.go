@@ -62,6 +62,9 @@ func NewSource(endpoint, region string, key aws.Credentials) (*Source, error) {
 		&http.Client{Transport: transport, Timeout: sourceTimeout, CheckRedirect: stay}}, nil
 }
 
+// Endpoint returns the URL with the region, which some services keep apart at one address.
+func (s *Source) Endpoint() string { return strings.TrimSuffix(s.url, "/") + " " + s.region }
+
 // CallAs ignores the ID, since a source is only read.
 func (s *Source) CallAs(ctx context.Context, _, target string, in, out any) error {
 	body, err := json.Marshal(in)

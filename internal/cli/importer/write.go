@@ -27,6 +27,12 @@ type Caller interface {
 	CallAs(ctx context.Context, id, target string, in, out any) error
 }
 
+// A Target is the cluster that is imported into.
+type Target interface {
+	Caller
+	CallUnder(ctx context.Context, lease client.Lease, id, target string, in, out any) error
+}
+
 // Counts say how far the writing has come.
 type Counts struct {
 	Written, Skipped atomic.Int64 // items: by this run, and by earlier ones
@@ -38,25 +44,35 @@ type put struct{ Item json.RawMessage }
 
 type writeRequest struct{ PutRequest put }
 
-// inBatches cuts the items up, and writes several batches at once. Each comes with the index of its first item.
-func inBatches(ctx context.Context, items []writeRequest, write func(context.Context, int, []writeRequest) error) error {
+// An entry is an item of an export, and where it is from.
+type entry struct {
+	position, line int64 // in the export, and in its file
+	put
+}
+
+// inBatches cuts the items up, and writes several batches at once.
+func inBatches(ctx context.Context, items []entry, write func(context.Context, []entry) error) error {
 	batches, ctx := errgroup.WithContext(ctx)
 	batches.SetLimit(batchesAtOnce)
 	for end := 0; end < len(items); {
 		first := end
 		for size := 0; end < min(len(items), first+batchItems) && size < batchBytes; end++ {
-			size += len(items[end].PutRequest.Item)
+			size += len(items[end].Item)
 		}
 		batch := items[first:end]
-		batches.Go(func() error { return write(ctx, first, batch) })
+		batches.Go(func() error { return write(ctx, batch) })
 	}
 	return batches.Wait()
 }
 
 // writeBatch repeats whatever wasn't surely written, always under one ID. A paused router may serve
 // an attempt after the import has ended, and under another ID that would undo the application's writes.
-func (c *Counts) writeBatch(ctx context.Context, to Caller, table, id string, batch []writeRequest) error {
+func (c *Counts) writeBatch(ctx context.Context, to Caller, table, id string, entries []entry) error {
 	type byTable = map[string][]writeRequest
+	var batch []writeRequest
+	for _, e := range entries {
+		batch = append(batch, writeRequest{e.put})
+	}
 	try := func() error {
 		var out struct{ UnprocessedItems byTable }
 		if err := to.CallAs(ctx, id, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{table: batch}}, &out); err != nil {
@@ -101,4 +117,14 @@ type insistent struct {
 
 func (c insistent) CallAs(ctx context.Context, id, target string, in, out any) error {
 	return insist(ctx, c.refusals, func() error { return c.Caller.CallAs(ctx, id, target, in, out) })
+}
+
+// An insistentTarget does so too, but not for a write under a lease, since whoever repeats that must renew it.
+type insistentTarget struct {
+	Target
+	refusals *atomic.Int64
+}
+
+func (t insistentTarget) CallAs(ctx context.Context, id, target string, in, out any) error {
+	return insistent{t.Target, t.refusals}.CallAs(ctx, id, target, in, out)
 }

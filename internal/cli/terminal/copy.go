@@ -10,7 +10,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
-	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/importer"
 )
 
@@ -20,7 +19,6 @@ type Origin struct {
 	FromRegion        string `help:"Its region (default: the one in its host's name, or us-east-1)." placeholder:"NAME"`
 	FromAccessKey     string `help:"ID of the key that reads there. A temporary one's token goes in $$HEATSINK_FROM_SESSION_TOKEN." placeholder:"ID"`
 	FromSecretKeyFile string `help:"A file that holds its secret (default: $$HEATSINK_FROM_SECRET_KEY)." type:"path" placeholder:"FILE"`
-	CopyBudget        int64  `default:"20000" help:"The write budget that a large table has until it has been copied."`
 	DryRun            bool   `help:"Only say what would be copied, and what can't be."`
 }
 
@@ -31,8 +29,6 @@ func (o *Origin) source() (*importer.Source, error) {
 		return nil, fmt.Errorf("--from-secret-key-file: %w", err)
 	case o.FromAccessKey == "" || secret == "":
 		return nil, errors.New("the source needs a key of its own: set HEATSINK_FROM_ACCESS_KEY and HEATSINK_FROM_SECRET_KEY")
-	case o.CopyBudget < 1:
-		return nil, errors.New("--copy-budget must be at least 1")
 	}
 	key := aws.Credentials{AccessKeyID: o.FromAccessKey, SecretAccessKey: secret, SessionToken: os.Getenv("HEATSINK_FROM_SESSION_TOKEN")}
 	return importer.NewSource(o.From, o.FromRegion, key)
@@ -43,17 +39,17 @@ func (c *Import) copyTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	job := &importer.Copy{From: source, To: c.client, Checkpoints: cmp.Or(c.Checkpoint, "import-progress"), Budget: c.CopyBudget}
+	job := &importer.Copy{From: source, Endpoint: source.Endpoint(), To: c.client, Checkpoints: cmp.Or(c.Checkpoint, "import-progress"), Budget: c.CopyBudget}
 	tables, err := job.Survey(ctx, c.Names)
 	if err != nil {
 		return err
 	}
-	lost := announce(tables)
+	fmt.Fprintf(os.Stderr, "There are %d tables to copy. Backups, access policies and rules for auto scaling are never copied.\n", len(tables))
+	lost := announce(tables...)
 	if c.DryRun {
 		return c.say(object{"NotCarriedOver": lost}, "Nothing was copied, since this is a dry run.")
 	}
-	// The copy waits out any outage, so it would take a wrong address for one.
-	if err := c.call(ctx, client.Dynamo+"ListTables", object{"Limit": 1}, nil); err != nil {
+	if err := c.reach(ctx); err != nil {
 		return err
 	}
 
@@ -69,10 +65,7 @@ func (c *Import) copyTables(ctx context.Context) error {
 	err = job.Run(ctx, tables, func(o importer.Outcome) {
 		done = append(done, o)
 		fmt.Fprintf(os.Stderr, "%s: %s\n", harmless(o.Table), inWords(o))
-		for _, what := range o.Lost {
-			lost[o.Table] = append(lost[o.Table], what)
-			fmt.Fprintf(os.Stderr, "%s was copied WITHOUT %s\n", harmless(o.Table), harmless(what))
-		}
+		lost.add(o.Table, "was", o.Lost)
 	})
 	stop()
 	if ctx.Err() != nil {
@@ -84,25 +77,12 @@ func (c *Import) copyTables(ctx context.Context) error {
 		len(done), job.Written.Load(), time.Since(began).Round(100*time.Millisecond))
 }
 
-// announce says what can't be carried over, and returns that by table.
-func announce(tables []*importer.Table) map[string][]string {
-	fmt.Fprintf(os.Stderr, "There are %d tables to copy. Backups, access policies and rules for auto scaling are never copied.\n", len(tables))
-	lost := map[string][]string{}
-	for _, t := range tables {
-		for _, what := range t.Lost {
-			lost[t.Name] = t.Lost
-			fmt.Fprintf(os.Stderr, "%s will be copied WITHOUT %s\n", harmless(t.Name), harmless(what))
-		}
-	}
-	return lost
-}
-
 func inWords(o importer.Outcome) string {
 	switch {
 	case o.Earlier:
 		return "an earlier run finished it, so nothing was written. To copy it again, delete it in this cluster"
 	case o.Expiring > 0:
-		return fmt.Sprintf("copied %d items, and verified all but %d that have expired or are about to", o.Items, o.Expiring)
+		return fmt.Sprintf("copied %d items, and verified all but %d that have expired or are about to. %s", o.Items, o.Expiring, budgetsInWords(o))
 	}
-	return fmt.Sprintf("copied and verified %d items", o.Items)
+	return fmt.Sprintf("copied and verified %d items. %s", o.Items, budgetsInWords(o))
 }

@@ -1,10 +1,6 @@
 package admin
 
 import (
-	"encoding/binary"
-
-	"github.com/google/uuid"
-
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 )
@@ -20,7 +16,7 @@ func description(table *wire.Table) object {
 	d := object{
 		"TableName":                 table.Name,
 		"TableArn":                  request.ARNPrefix + table.Name,
-		"TableId":                   tableUUID(table.Id),
+		"TableId":                   request.TableID(table.Id),
 		"TableStatus":               table.Status.String(),
 		"CreationDateTime":          epochSeconds(table.CreatedMs),
 		"KeySchema":                 keys,
@@ -61,11 +57,6 @@ func describeBudgets(d object, table *wire.Table) {
 		d["WarmThroughput"] = object{"ReadUnitsPerSecond": table.ReadBudget, "WriteUnitsPerSecond": table.WriteBudget, "Status": table.Status.String()}
 	}
 	d["ProvisionedThroughput"] = object{"ReadCapacityUnits": read, "WriteCapacityUnits": write, "NumberOfDecreasesToday": 0}
-}
-
-// tableUUID gives a table's ID the form that DynamoDB's have.
-func tableUUID(id uint64) string {
-	return uuid.NewSHA1(uuid.Nil, binary.BigEndian.AppendUint64(nil, id)).String()
 }
 
 func epochSeconds(ms int64) float64 { return float64(ms) / 1000 }

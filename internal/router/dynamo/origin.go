@@ -49,6 +49,9 @@ var errOnceRejected = &refusal{
 
 // identifyWrite gives a write all that its attempts are told apart by. It fails for what may be a late copy.
 func identifyWrite(c *call, t *table, write *wire.Request, id []byte) error {
+	if err := checkTableID(c, t); err != nil {
+		return err
+	}
 	write.RequestId, write.SignedMs, write.RandomId, write.MayRepeat = id, c.signedMs, isRandomID(c, id), mayRepeat(c)
 	return cmp.Or(checkEarlier(c, t.EarlierWrites(), write), checkRestoredBy02(t.Meta(), write))
 }

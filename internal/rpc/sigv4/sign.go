@@ -33,6 +33,11 @@ func (s *Signer) Sign(header HeaderSetter, host, target string, body []byte, now
 // SignWrite is Sign, and also sets and signs X-Heatsink-Request-Id unless the ID is empty.
 // Were it left unsigned, whoever saw the request could apply it again under another.
 func (s *Signer) SignWrite(header HeaderSetter, host, target, id string, body []byte, now time.Time) {
+	s.SignWriteTo(header, host, target, id, "", body, now)
+}
+
+// SignWriteTo is SignWrite, and does the same for X-Heatsink-Table-Id.
+func (s *Signer) SignWriteTo(header HeaderSetter, host, target, id, tableID string, body []byte, now time.Time) {
 	stamp := now.UTC().Format(timeLayout)
 	key := s.key.Load()
 	if key == nil || key.scope[:dayLength] != stamp[:dayLength] {
@@ -52,6 +57,12 @@ func (s *Signer) SignWrite(header HeaderSetter, host, target, id string, body []
 		canonical = append(canonical, "\nx-heatsink-request-id:"...)
 		canonical = append(canonical, Normalize([]byte(id))...)
 		header.Set("X-Heatsink-Request-Id", id)
+	}
+	if tableID != "" {
+		signedHeaders += ";x-heatsink-table-id"
+		canonical = append(canonical, "\nx-heatsink-table-id:"...)
+		canonical = append(canonical, Normalize([]byte(tableID))...)
+		header.Set("X-Heatsink-Table-Id", tableID)
 	}
 	canonical = append(append(append(canonical, "\n\n"...), signedHeaders...), '\n')
 	signature := key.sign(appendPayloadHash(canonical, body), []byte(stamp))

@@ -3,6 +3,7 @@ package request
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-faster/jx"
+	"github.com/google/uuid"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
@@ -51,6 +53,11 @@ func countValues(d *jx.Decoder, room *int) error {
 		return d.ObjBytes(func(d *jx.Decoder, _ []byte) error { return countValues(d, room) })
 	}
 	return d.Skip()
+}
+
+// TableID gives a table's ID the form that DynamoDB's have.
+func TableID(id uint64) string {
+	return uuid.NewSHA1(uuid.Nil, binary.BigEndian.AppendUint64(nil, id)).String()
 }
 
 // OnTable is the part of a call that names an existing table.

@@ -1,0 +1,226 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+// A destination is the table that an import makes and fills. From its creation until the import ends, it has a tag with its source's digest.
+// No other table is written to, so nothing that a user has stored can be overwritten, or mixed with another source's items.
+//
+// The steps are find, create, begin, whatever writes the items through the claim, and finish.
+type destination struct {
+	*Plan
+	to             Target // whose calls are insistent
+	digest         string // of the source
+	checkpointPath func(tableID string) string
+
+	stage     stage
+	table     description // as it was last seen
+	sourceTag string      // its key
+	saved     checkpoint
+	claim     *claim
+	fill      int64    // the write budget until the end
+	rejected  []string // see Outcome.Lost
+}
+
+// A stage is how far earlier runs have come.
+type stage int
+
+const (
+	absent stage = iota
+	begun
+	ended
+)
+
+var errExists = errors.New("this cluster has a table of that name, and an import fills only a table that it has created")
+
+// find sets the stage, and changes nothing. It fails for a table that isn't this import's.
+func (d *destination) find(ctx context.Context) (err error) {
+	if d.table, err = awaitActive(ctx, d.to, d.Name); client.IsType(err, "ResourceNotFoundException") {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	tags, err := listTags(ctx, d.to, d.table.TableArn)
+	if err != nil {
+		return err
+	}
+	if d.saved, err = readCheckpoint(d.checkpointPath(d.table.TableID)); err != nil {
+		return err
+	}
+	switch sources := withPrefix(tags, wire.ImportSourceTag); {
+	case len(sources) > 0 && tags[sources[0]] != d.digest:
+		return errors.New("this cluster's table of that name has an unfinished import from another source: finish that one, or delete the table")
+	case len(sources) > 0:
+		d.stage, d.sourceTag = begun, sources[0]
+	case d.saved.Finished && d.saved.TableID == d.table.TableID && d.saved.Source == d.digest:
+		d.stage = ended
+	default:
+		return fmt.Errorf("%w. It isn't being imported, and no checkpoint here says that it came from this source. To import it, delete it first", errExists)
+	}
+	if !d.table.equal(d.description.schema) || d.stage == begun && d.table.contradicts(d.description) {
+		return errors.New("an earlier run made the table with other keys or indexes: delete it to start again")
+	}
+	return nil
+}
+
+// create makes the table if it is absent, but without its global indexes and its time to live.
+func (d *destination) create(ctx context.Context) error {
+	if d.stage != absent {
+		return nil
+	}
+	in, tag := d.creation(nil), sourceTag(d.digest)
+	in["Tags"] = append(slices.Clone(d.tags), tag)
+	var made struct{ TableDescription description }
+	if err := call(ctx, d.to, "CreateTable", in, &made); client.IsType(err, "ResourceInUseException") {
+		return errExists
+	} else if err != nil {
+		return fmt.Errorf("creating the table: %w", err)
+	}
+	d.stage, d.table, d.sourceTag = begun, made.TableDescription, tag.Key
+	return nil
+}
+
+// begin claims the table, and raises its budgets. It leaves in saved what needn't be written again.
+func (d *destination) begin(ctx context.Context, fill int64) (err error) {
+	if err := d.refresh(ctx); err != nil {
+		return err
+	}
+	if d.claim, err = takeOver(ctx, d.to, d.table, d.sourceTag, fill); err != nil {
+		return err
+	}
+	if d.saved, err = readCheckpoint(d.checkpointPath(d.table.TableID)); err != nil {
+		return err
+	} else if d.saved.TableID != d.table.TableID || d.saved.Run != d.claim.earlier {
+		d.saved = checkpoint{TableID: d.table.TableID, Source: d.digest}
+	}
+	d.fill, d.saved.Run, d.saved.Finished = fill, d.claim.run, false
+	if err := errors.Join(d.save(), d.refresh(ctx)); err != nil {
+		return err
+	}
+	return d.budgets().raise(ctx, forFilling(fill))
+}
+
+func (d *destination) save() error { return d.saved.write(d.checkpointPath(d.table.TableID)) }
+
+// requestID is the same in every run, and no other table's.
+func (d *destination) requestID() string { return "import/" + d.table.TableID }
+
+// refresh waits until the table is ACTIVE.
+func (d *destination) refresh(ctx context.Context) error {
+	found, err := awaitActive(ctx, d.to, d.Name)
+	if client.IsType(err, "ResourceNotFoundException") || err == nil && found.TableID != d.table.TableID {
+		return errRemade
+	} else if err == nil {
+		d.table = found
+	}
+	return err
+}
+
+// change makes a call that changes the table, if that is still this run's.
+func (d *destination) change(ctx context.Context, name string, in object) error {
+	if _, err := d.claim.lease(ctx, time.Now()); err != nil {
+		return err
+	}
+	if err := call(ctx, d.to, name, in, nil); err != nil {
+		return err
+	}
+	return d.refresh(ctx)
+}
+
+func (d *destination) budgets() *budgeted {
+	return &budgeted{d.description.budgets, d.table.budgets, d.claim.fills, func(ctx context.Context, b billing) (budgets, error) {
+		err := d.change(ctx, "UpdateTable", b.request(d.Name))
+		return d.table.budgets, err
+	}}
+}
+
+// finish gives a full table the rest of its plan, and ends the import. Expiry comes last, so that nothing is deleted before it has been verified.
+func (d *destination) finish(ctx context.Context) error {
+	settle := func(ctx context.Context) error { return d.budgets().settle(ctx) }
+	for _, step := range []func(context.Context) error{d.refresh, settle, d.addIndexes, d.addTags, d.protect, d.startExpiry} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	d.saved.Finished = true
+	if err := d.save(); err != nil {
+		return err
+	}
+	if err := d.claim.release(ctx); err != nil {
+		return err
+	}
+	return d.refresh(ctx)
+}
+
+// unlessRejected notes a setting that the cluster won't take, since no later run could do better.
+func (d *destination) unlessRejected(err error, what string) error {
+	if client.IsType(err, "ValidationException") {
+		d.rejected = append(d.rejected, fmt.Sprintf("%s (%v)", what, err))
+	} else if err != nil {
+		return fmt.Errorf("adding %s: %w", what, err)
+	}
+	return nil
+}
+
+// addTags and protect are for what the source has gained since an earlier run made the table.
+func (d *destination) addTags(ctx context.Context) error {
+	own, err := listTags(ctx, d.to, d.table.TableArn)
+	for _, tag := range d.tags {
+		if value, found := own[tag.Key]; err == nil && (!found || value != *tag.Value) {
+			err = d.change(ctx, "TagResource", object{"ResourceArn": d.table.TableArn, "Tags": []request.Tag{tag}})
+			err = d.unlessRejected(err, fmt.Sprintf("the tag %q", tag.Key))
+		}
+	}
+	return err
+}
+
+func (d *destination) protect(ctx context.Context) error {
+	if !d.description.DeletionProtectionEnabled || d.table.DeletionProtectionEnabled {
+		return nil
+	}
+	return d.change(ctx, "UpdateTable", object{"TableName": d.Name, "DeletionProtectionEnabled": true})
+}
+
+func (d *destination) startExpiry(ctx context.Context) error {
+	if d.expiresBy == "" {
+		return nil
+	}
+	attribute, err := timeToLive(ctx, d.to, d.Name)
+	if err == nil && attribute != d.expiresBy {
+		on := object{"AttributeName": d.expiresBy, "Enabled": true}
+		err = d.change(ctx, "UpdateTimeToLive", object{"TableName": d.Name, "TimeToLiveSpecification": on})
+	}
+	return d.unlessRejected(err, "its time to live")
+}
+
+// An Outcome is what became of one table.
+type Outcome struct {
+	Table                   string
+	Items                   int64
+	Expiring                int64 // of those, how many were too near their expiry to be verified
+	ReadBudget, WriteBudget int64
+	Earlier                 bool     // an earlier run had finished it, so this one wrote nothing
+	Lost                    []string `json:"-"` // what the cluster turned out not to take
+}
+
+func (d *destination) outcome() Outcome {
+	budget := d.table.warm()
+	return Outcome{d.Name, d.saved.Items, d.saved.Expiring, budget[reads], budget[writes], d.stage == ended, d.rejected}
+}
+
+// explainRejection is for the error of a write. The table may repeat a rejection under the same request ID, even once its cause is gone.
+func explainRejection(err error) error {
+	if client.IsType(err, "ValidationException") || client.IsType(err, "ItemCollectionSizeLimitExceededException") {
+		return fmt.Errorf("%w. Mend the cause, delete the table in this cluster, and run the command again", err)
+	}
+	return err
+}

@@ -1,0 +1,16 @@
+package dynamo
+
+import "heatsink/internal/router/dynamo/request"
+
+// tableIDHeader confines a write to the table that has this TableId. A request names its table only by name,
+// so without it a write that was held up on its way could land in a later table of that name.
+const tableIDHeader = "x-heatsink-table-id"
+
+var errOtherTable = rejection(kindNotFound, "Requested resource not found: the table of that name has another TableId than X-Heatsink-Table-Id. This attempt had no effect")
+
+func checkTableID(c *call, t *table) error {
+	if named := c.http.Header.Get(tableIDHeader); len(named) == 0 || string(named) == request.TableID(t.id) {
+		return nil
+	}
+	return c.misfit(Write, t, errOtherTable) // it may be the router that is behind
+}
