@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -84,7 +85,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	if err := s.indexes.admit(now, meta.CreatedBy, t, meta, request.Bytes); err != nil {
 		return nil, err
 	}
-	if s.Levels.current == 0 { // or a new cluster's stores would change their format under this table's first requests
+	if s.Levels.current == 0 { // so that a new cluster's first table is made at its level
 		s.Levels.review(now)
 	}
 	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
@@ -93,44 +94,29 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 
 // RestoreTable creates a table that is to be filled from a backup. It gets the backup's
 // hash seed, so that each stretch of the backup belongs to one stretch of the table.
-func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup, found ...*wire.FormerName) (*wire.Table, error) {
+func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup) (*wire.Table, error) {
 	if t := s.tables.byID[s.tableIDFor(call)]; t != nil {
 		return s.tables.describe(t), nil
 	}
 	if err := s.Backups.mayRestore(request.By, backup); err != nil {
 		return nil, err
 	}
-	if request.AllSettings {
-		if err := s.Levels.Require(now, level.BackupSets); err != nil {
-			return nil, err
-		}
-	}
-	names := formerNamesOf(backup, request.Table, found, s.date())
-	former := names.find(request.Table)
-	restored := restoredTable(request, backup, former, s.date())
-	if r := restored.Restore; r.UnrecordedMs == wallMs && wallMs != 0 { // by which routers know a restore that release 0.2 began: see adoptRestore
-		r.UnrecordedMs++
-	}
-	if s.Levels.allows(level.FormerNames) {
-		restored.Restore.FormerNames, restored.Restore.UnrecordedListed = names, s.Backups.listedUnrecorded(restored, former)
+	restored, err := s.Backups.restoredTable(now, wallMs, request, backup)
+	if err != nil {
+		return nil, err
 	}
 	restored.Billing = s.cfg.noLower(backup.Table.Billing, restored.Billing)
 	table, err := s.CreateTable(now, call, wallMs, restored)
 	if err != nil {
 		return nil, err
 	}
-	s.Backups.beginRestore(now, table, former)
+	s.Backups.beginRestore(now, table)
 	return table, nil
 }
 
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
-	if err := cmp.Or(s.cfg.check(meta), requireForTags(now, s.Levels, meta)); err != nil {
+	if err := s.cfg.check(meta); err != nil {
 		return err
-	}
-	if len(meta.Indexes) > 0 {
-		if err := s.Levels.Require(now, level.LocalIndexes); err != nil {
-			return err
-		}
 	}
 	switch t := s.tables.byName[meta.Name]; {
 	case t != nil && !t.vouchedFor():
@@ -171,7 +157,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	}
 	apply(update, meta)
 	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
-	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta), requireForTags(now, s.Levels, meta)); err != nil {
+	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta)); err != nil {
 		return nil, err
 	}
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {
@@ -235,7 +221,7 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	found := s.tables.describe(t)
 	found.Preparation, found.Spread = t.Table.Preparation, s.preparations.describe(t)
 	if found.Restore != nil {
-		found.Restore.Problem = s.earlier.notice(found)
+		found.Restore.Problem = latecopy.WhyReadOnly(found, s.date())
 	}
 	return found, nil
 }
@@ -278,7 +264,10 @@ func (s *Controller) Routes(name string) *wire.TableRoutes {
 	}
 	routes := s.tables.routes(t, index)
 	if routes.Table != nil {
-		routes.Earlier = s.earlier.barredIn(routes.Table)
+		routes.Earlier = s.earlier.barredIn(routes.Table.Name)
+		if !s.Levels.allows(level.RestoredIDs) {
+			routes.Earlier = barIn04(routes.Earlier, routes.Table)
+		}
 	}
 	return routes
 }
