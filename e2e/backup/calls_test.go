@@ -161,7 +161,6 @@ func TestABackupThatCannotBeWrittenSaysWhyAndCanBeGivenUp(t *testing.T) {
 func TestImportingAnExport(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, cluster.Config{}), t.TempDir()
-	s.createTable("scores", 2)
 	want := map[string]attributes{}
 	var stored bytes.Buffer
 	lines := gzip.NewWriter(&stored)
@@ -172,7 +171,7 @@ func TestImportingAnExport(t *testing.T) {
 	check(t, errors.Join(lines.Close(), os.WriteFile(filepath.Join(dir, "items.json.gz"), stored.Bytes(), 0o600)))
 
 	for _, says := range []string{"Imported 1000 items", "after 1000 from earlier runs"} {
-		if out := s.command("import", "scores", dir); !strings.Contains(out, says) {
+		if out := s.command("import", "scores", dir, "--partition-key", "pk", "--sort-key", "sk:N"); !strings.Contains(out, says) {
 			t.Fatal(out)
 		}
 	}
@@ -182,25 +181,27 @@ func TestImportingAnExport(t *testing.T) {
 func TestAnImportThatHasNothingLeftToWriteSaysHowToStartAgain(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, cluster.Config{}), t.TempDir()
-	s.createTable("scores", 1)
 	var stored bytes.Buffer
 	lines := gzip.NewWriter(&stored)
 	fmt.Fprintln(lines, `{"Item":{"pk":{"S":"player"},"sk":{"N":"1"}}}`)
 	check(t, errors.Join(lines.Close(), os.WriteFile(filepath.Join(dir, "items.json.gz"), stored.Bytes(), 0o600)))
 	writes := func() {
 		t.Helper()
-		if out := s.command("import", "scores", dir); !strings.Contains(out, "Imported 1 items") || strings.Contains(out, "Nothing was written") {
+		if out := s.command("import", "scores", dir, "--partition-key", "pk", "--sort-key", "sk:N"); !strings.Contains(out, "Imported 1 items") || strings.Contains(out, "Nothing was written") {
 			t.Fatal(out)
 		}
 	}
 
 	writes()
-	const checkpoint = "scores.import.json"
-	if out := s.command("import", "scores", dir); !strings.Contains(out, "Nothing was written") || !strings.Contains(out, "delete "+checkpoint) {
+	if out := s.command("import", "scores", dir, "--partition-key", "pk", "--sort-key", "sk:N"); !strings.Contains(out, "Nothing was written") || !strings.Contains(out, "delete the table") {
 		t.Fatal(out)
 	}
-	check(t, os.Remove(filepath.Join(s.Dir(), checkpoint)))
+	_, err := s.db.DeleteTable(s.ctx, &dynamodb.DeleteTableInput{TableName: new("scores")})
+	check(t, err)
 	writes()
+	if n := len(s.scan("scores")); n != 1 {
+		t.Errorf("the second table has %d items", n)
+	}
 }
 
 func TestOneKeysBackupsDoNotShutOutAnothers(t *testing.T) {

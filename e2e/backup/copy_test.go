@@ -6,9 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"sync/atomic"
@@ -122,7 +120,7 @@ func TestTablesAreCopiedWithTheirSettings(t *testing.T) {
 	// The application has moved in, and nothing may undo its writes.
 	maps.Copy(want["sessions"], to.fill("sessions", scores(1)))
 	to.wantImport(from, true, "an earlier run finished it")
-	to.wantImport(from, false, "with items in it", "--checkpoint", "elsewhere")
+	to.wantImport(from, false, "only a table that it has created", "--checkpoint", "elsewhere")
 	sameItems(t, to.scan("sessions"), want["sessions"])
 }
 
@@ -203,45 +201,15 @@ func TestACopyThatGoesOnOverwritesNothingThatWasWrittenMeanwhile(t *testing.T) {
 	sameItems(t, to.scan("scores"), copied)
 }
 
-func TestACopyIntoAnEmptyTableAddsTagsAndProtection(t *testing.T) {
-	t.Parallel()
-	from, to := twoSites(t)
-	from.createTable("scores", 1)
-	to.createTable("scores", 1)
-	_, err := from.db.TagResource(from.ctx, &dynamodb.TagResourceInput{ResourceArn: from.describe("scores").TableArn, Tags: []types.Tag{{Key: new("team"), Value: new("red")}}})
-	check(t, err)
-	_, err = from.db.UpdateTable(from.ctx, &dynamodb.UpdateTableInput{TableName: new("scores"), DeletionProtectionEnabled: new(true)})
-	check(t, err)
-	to.wantImport(from, true, "Copied and verified 1 tables")
-	if got, want := to.settings("scores"), from.settings("scores"); !reflect.DeepEqual(got, want) {
-		t.Errorf("its settings are %#v, not %#v", got, want)
-	}
-}
-
-func TestACopyThatWasStoppedInItsLastStepIsVerifiedAgain(t *testing.T) {
-	t.Parallel()
-	from, to := twoSites(t)
-	from.createTable("scores", 1)
-	from.fill("scores", scores(5))
-	for range 2 { // the second run finds nothing changed
-		to.wantImport(from, true, "Copied and verified 1 tables")
-		path := filepath.Join(to.Dir(), "import-progress", *to.describe("scores").TableId+".json")
-		saved, err := os.ReadFile(path)
-		check(t, err)
-		check(t, os.WriteFile(path, []byte(strings.Replace(string(saved), `"Finished":true`, `"Finished":false`, 1)), 0o600))
-	}
-	from.fill("scores", scores(6))
-	to.wantImport(from, false, "differ from the source's")
-}
-
-func TestACopyNamesATagThatItsTargetCannotTake(t *testing.T) {
+func TestACopyLeavesAnEmptyTableThatItDidNotCreateAsItIs(t *testing.T) {
 	t.Parallel()
 	from, to := twoSites(t)
 	from.createTable("scores", 2)
-	d := from.describe("scores")
-	_, err := to.db.CreateTable(to.ctx, &dynamodb.CreateTableInput{
-		TableName: d.TableName, KeySchema: d.KeySchema, AttributeDefinitions: d.AttributeDefinitions, BillingMode: types.BillingModePayPerRequest,
-	})
-	check(t, err)
-	to.wantImport(from, true, `WITHOUT the tag "heatsink:partitions"`)
+	from.fill("scores", scores(5))
+	to.createTable("scores", 1)
+	before := to.settings("scores")
+	to.wantImport(from, false, "only a table that it has created")
+	if after := to.settings("scores"); !reflect.DeepEqual(after, before) || len(to.scan("scores")) > 0 {
+		t.Errorf("it has %d items, and the settings %#v", len(to.scan("scores")), after)
+	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -30,7 +31,13 @@ func TestIndexesComeThroughAnImportAndRestores(t *testing.T) {
 		fmt.Fprintf(lines, `{"Item":{"pk":{"S":"cup%d"},"sk":{"N":"%d"},"score":{"N":"%d"},"games":{"N":"1"}%s}}`+"\n", i%7, i, i*i%11, guild)
 	}
 	check(t, errors.Join(lines.Close(), os.WriteFile(filepath.Join(dir, "items.json.gz"), stored.Bytes(), 0o600)))
-	s.command("import", "ladders", dir)
+	var described json.RawMessage
+	check(t, s.operator.Call(s.ctx, client.Dynamo+"DescribeTable", map[string]any{"TableName": "ladders"}, &described))
+	_, err := s.db.DeleteTable(s.ctx, &dynamodb.DeleteTableInput{TableName: new("ladders")})
+	check(t, errors.Join(err, os.WriteFile(filepath.Join(s.Dir(), "ladders.json"), described, 0o600)))
+	if out := s.command("import", "ladders", dir, "--like", "ladders.json"); strings.Contains(out, "WITHOUT") {
+		t.Error(out)
+	}
 	check(t, s.operator.Split(s.ctx, "ladders", 1<<63))
 	check(t, ladders.CompareAll(s.ctx))
 

@@ -14,12 +14,12 @@ func TestAResumedCopyKeepsABudgetThatWasRaisedMeanwhile(t *testing.T) {
 	play(t, "imports/resumed_copy_goes_by_old_settings.py", "--budget")
 }
 
-func TestAResumedCopyRepeatsNoOldRejection(t *testing.T) {
-	play(t, "imports/import_repeats_an_old_rejection.py", "--from")
+func TestACopyThatIsBegunAgainRepeatsNoOldRejection(t *testing.T) {
+	play(t, "imports/import_repeats_an_old_rejection.py")
 }
 
 func TestAStoppedImportsLateWritesUndoNothingAfterAFreshStart(t *testing.T) {
-	for _, args := range [][]string{{"--remake"}, {"--from"}, {"--from", "--remake"}} {
+	for _, args := range [][]string{{"--remake"}, {"--remake", "--by-hand"}, {"--from", "--full-of-tags"}, {"--from", "--remake"}} {
 		play(t, "imports/late_batch_undoes_an_import_begun_afresh.py", args...)
 	}
 }

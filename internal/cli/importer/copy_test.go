@@ -28,7 +28,7 @@ func TestASurveyNamesAllThatCannotBeCarriedOver(t *testing.T) {
 		"ListTables": `{"TableNames":["scores"]}`,
 		"DescribeTable": `{"Table":{"KeySchema":[{"AttributeName":"pk","KeyType":"HASH"}],
 			"AttributeDefinitions":[{"AttributeName":"team","AttributeType":"S"},{"AttributeName":"pk","AttributeType":"S"}],
-			"GlobalSecondaryIndexes":[{"IndexName":"by-team"}],"StreamSpecification":{"StreamEnabled":true},"Replicas":[{"RegionName":"a"}],
+			"GlobalSecondaryIndexes":[{"IndexName":"by-team","KeySchema":[{"AttributeName":"team","KeyType":"HASH"}],"Projection":{"ProjectionType":"ALL"}}],"StreamSpecification":{"StreamEnabled":true},"Replicas":[{"RegionName":"a"}],
 			"SSEDescription":{"Status":"ENABLED"},"TableClassSummary":{"TableClass":"COLD"},"BillingModeSummary":{"BillingMode":"PAY_PER_REQUEST"}}}`,
 		"DescribeContinuousBackups": `{"ContinuousBackupsDescription":{"PointInTimeRecoveryDescription":{"PointInTimeRecoveryStatus":"ENABLED"}}}`,
 		"ListTagsOfResource":        `{"Tags":[{"Key":"aws:stack","Value":"a"},{"Key":"team","Value":""}]}`,
@@ -51,7 +51,7 @@ func TestASurveyNamesAllThatCannotBeCarriedOver(t *testing.T) {
 			t.Errorf("nothing is said of %q in %q", want, table.Lost)
 		}
 	}
-	if d := table.description; len(table.Lost) != 7 || len(table.tags) != 1 || len(d.normal().AttributeDefinitions) != 1 || d.billing() != (billing{true, noLimit, noLimit}) {
+	if d := table.description; len(table.Lost) != 7 || len(table.tags) != 1 || len(d.normal().AttributeDefinitions) != 1 || d.billing() != (billing{true, units{noLimit, noLimit}}) {
 		t.Errorf("it would make %+v", table)
 	}
 }

@@ -17,17 +17,17 @@ func TestNoFileOfItemsIsPassedOverInSilence(t *testing.T) {
 		make    func(path string)
 		refused bool
 	}{
-		"unzipped.json":         {plain(line), true},
-		"from-notepad.txt":      {plain("\ufeff\r\n" + line), true},
-		"from-powershell.json":  {plain("\xff\xfe{\x00"), true},
-		"items.zip":             {plain("PK\x03\x04"), true},
-		".DS_Store":             {plain("\x00\x00\x00\x01Bud1"), false},
-		"items.jsonl.gz":        {zipped, true},
-		"ITEMS.JSON.GZ":         {zipped, true},
-		"linked":                {func(path string) { check(t, os.Symlink(t.TempDir(), path)) }, true},
-		".#editors-lock":        {func(path string) { check(t, os.Symlink("nowhere", path)) }, false},
-		"manifest-summary.json": {plain(`{"itemCount":2}`), false},
-		"_started":              {plain(""), false},
+		"unzipped.json":        {plain(line), true},
+		"from-notepad.txt":     {plain("\ufeff\r\n" + line), true},
+		"from-powershell.json": {plain("\xff\xfe{\x00"), true},
+		"items.zip":            {plain("PK\x03\x04"), true},
+		".DS_Store":            {plain("\x00\x00\x00\x01Bud1"), false},
+		"items.jsonl.gz":       {zipped, true},
+		"ITEMS.JSON.GZ":        {zipped, true},
+		"linked":               {func(path string) { check(t, os.Symlink(t.TempDir(), path)) }, true},
+		".#editors-lock":       {func(path string) { check(t, os.Symlink("nowhere", path)) }, false},
+		"._sound.json.gz":      {plain("\x00\x05\x16\x07"), false},
+		"notes.json":           {plain(`{"itemCount":2}`), false},
 	} {
 		dir := t.TempDir()
 		zipped(filepath.Join(dir, "sound.json.gz"))

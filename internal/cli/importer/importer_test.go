@@ -3,14 +3,12 @@ package importer
 import (
 	"bytes"
 	"compress/gzip"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"heatsink/internal/cli/client"
@@ -51,103 +49,66 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// A flakyTable leaves some batches half done, loses some answers, and takes only so many items.
-type flakyTable struct {
-	mu          sync.Mutex
-	id          string
-	items       map[string]bool
-	calls, room int
-	tags        map[string]string
-	untaggable  bool
+// load imports an export whose key is the string pk, as a command in the given folder would.
+func load(t *testing.T, to Target, dir, folder string) (*Import, error) {
+	return loadWithKey(t, to, dir, folder, "pk")
 }
 
-func (f *flakyTable) CallAs(_ context.Context, _, target string, in, out any) error {
-	if strings.HasSuffix(target, "DescribeTable") {
-		return json.Unmarshal(fmt.Appendf(nil, `{"Table":{"TableId":%q}}`, f.id), out)
+func loadWithKey(t *testing.T, to Target, dir, folder, key string) (*Import, error) {
+	export, err := Open(dir)
+	if err != nil {
+		return nil, err
 	}
-	if strings.HasSuffix(target, "Resource") {
-		return f.callOnTags(target, in, out)
-	}
-	var request struct{ RequestItems map[string][]writeRequest }
-	body, _ := json.Marshal(in)
-	json.Unmarshal(body, &request)
-	batch, left := request.RequestItems["players"], []writeRequest(nil)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	switch f.calls++; {
-	case len(f.items) >= f.room:
-		return &client.Error{Outcome: client.Rejected}
-	case f.calls%11 == 0:
-		return &client.Error{Outcome: client.Unknown}
-	case f.calls%7 == 0:
-		batch, left = batch[:len(batch)/2], batch[len(batch)/2:]
-	}
-	for _, w := range batch {
-		f.items[string(w.PutRequest.Item)] = true
-	}
-	body, _ = json.Marshal(map[string]any{"UnprocessedItems": map[string]any{"players": left}})
-	return json.Unmarshal(body, out)
+	plan, err := PlanKeys("players", key, "")
+	check(t, err)
+	im := &Import{Export: export, Plan: plan, To: to, Checkpoint: filepath.Join(folder, "checkpoint"), Budget: 20_000}
+	_, err = im.Run(t.Context())
+	return im, err
 }
 
-// A smallTable can never hold the items.
-type smallTable struct{ flakyTable }
-
-func (s *smallTable) CallAs(ctx context.Context, id, target string, in, out any) error {
-	if !strings.HasSuffix(target, "BatchWriteItem") {
-		return s.flakyTable.CallAs(ctx, id, target, in, out)
+func wantError(t *testing.T, err error, says string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), says) {
+		t.Fatalf("it ended with %v, want %q", err, says)
 	}
-	return &client.Error{Outcome: client.TableBudget, Message: "This item is too large for the table's budget ever to serve."}
 }
+
+// loadUntilKilled returns the writes that a router holds.
+func loadUntilKilled(t *testing.T, f *fakeCluster, dir, folder string, batches int) []fakeCall {
+	t.Helper()
+	held := f.killAfter(batches)
+	_, err := load(t, f, dir, folder)
+	wantError(t, err, errKilled.Error())
+	f.setBefore(nil)
+	return *held
+}
+
+func loadWhole(t *testing.T, f *fakeCluster, dir, folder string, items int) *Import {
+	t.Helper()
+	im, err := load(t, f, dir, folder)
+	if check(t, err); len(f.table.items) != items || im.Written.Load()+im.Skipped.Load() != int64(items) || len(f.table.tags) > 0 {
+		t.Fatalf("the table has %d items of %d, and the tags %v. It wrote %d, and skipped %d", len(f.table.items), items, f.table.tags, im.Written.Load(), im.Skipped.Load())
+	}
+	return im
+}
+
+// pastAWindow is more batches than a window needs, even with its retries.
+const pastAWindow = windowItems / batchItems * 3 / 2
 
 func TestAnImportGoesOnWhereItStopped(t *testing.T) {
 	const all = 100 + 2*windowItems + 3
 	dir, _ := writeExport(t, 100, 0, 2*windowItems+3)
-	export, err := Open(dir)
-	check(t, err)
-	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
-	run := func(table *flakyTable) (*Import, error) {
-		im := &Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}
-		return im, im.Run(t.Context())
+	f, folder := new(fakeCluster), t.TempDir()
+	loadUntilKilled(t, f, dir, folder, pastAWindow)
+	loadUntilKilled(t, f, dir, folder, 3)
+	if im := loadWhole(t, f, dir, folder, all); im.Skipped.Load() != 100+windowItems {
+		t.Fatalf("it skipped %d items", im.Skipped.Load())
 	}
-	table := &flakyTable{id: "a", items: map[string]bool{}, room: windowItems + 1000}
-	if _, err := run(table); err == nil {
-		t.Fatal("a rejected batch was passed over")
+	if b := f.table.billing(); b != (billing{true, units{noLimit, noLimit}}) {
+		t.Errorf("the table is left with the budgets %v", b)
 	}
-	table.room = 2 * all
-	if im, err := run(table); err != nil || len(table.items) != all || im.Skipped.Load() != 100+windowItems || im.Written.Load() != windowItems+3 {
-		t.Fatalf("%d items, of which it skipped %d and wrote %d: %v", len(table.items), im.Skipped.Load(), im.Written.Load(), err)
-	}
-	remade := &flakyTable{id: "b", items: map[string]bool{}, room: 2 * all}
-	if _, err := run(remade); err != nil || len(remade.items) != all {
-		t.Errorf("a new table of the same name got %d items: %v", len(remade.items), err)
-	}
-}
-
-func TestASecondExportIsImportedWholeThoughItSharesAFileWithTheFirst(t *testing.T) {
-	table := &flakyTable{id: "a", items: map[string]bool{}, room: 1000}
-	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
-	run := func(lengths ...int) error {
-		dir, _ := writeExport(t, lengths...)
-		export, err := Open(dir)
-		check(t, err)
-		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
-	}
-	check(t, run(100, 50))
-	clear(table.items)
-	if err := run(100, 60); err != nil || len(table.items) != 160 {
-		t.Errorf("the table has %d items of 160: %v", len(table.items), err)
-	}
-	clear(table.items)
-	if err := run(100, 50); err != nil || len(table.items) > 0 {
-		t.Errorf("the first export's command wrote %d items again: %v", len(table.items), err)
-	}
-	if run(100, 2000) == nil {
-		t.Fatal("a rejected batch was passed over")
-	}
-	table.room = 5000
-	if err := run(100, 70); !strings.Contains(fmt.Sprint(err), "unfinished import") {
-		t.Errorf("while another export's batches may be on their way, it ended with %v", err)
-	}
+	f.table = nil
+	loadWhole(t, f, dir, folder, all)
 }
 
 func TestWhatIsNotAWholeExportIsRefused(t *testing.T) {
@@ -173,162 +134,104 @@ func TestWhatIsNotAWholeExportIsRefused(t *testing.T) {
 	} {
 		dir, paths := writeExport(t, 500, 500)
 		check(t, c.spoil(paths[0]))
-		export, err := Open(dir)
-		if err == nil {
-			table := &flakyTable{items: map[string]bool{}, room: 5000}
-			err = (&Import{Export: export, Client: table, Table: "players", Checkpoint: filepath.Join(dir, "checkpoint")}).Run(t.Context())
-		}
-		if !strings.Contains(fmt.Sprint(err), c.want) {
-			t.Errorf("got %v, want %q", err, c.want)
+		f := new(fakeCluster)
+		if _, err := load(t, f, dir, t.TempDir()); !strings.Contains(fmt.Sprint(err), c.want) || f.table != nil {
+			t.Errorf("got %v, want %q and no table", err, c.want)
 		}
 	}
 }
 
 func TestAnImportStopsAtAnItemThatTheBudgetCouldNeverHold(t *testing.T) {
 	dir, _ := writeExport(t, 1)
-	export, err := Open(dir)
-	check(t, err)
-	im := &Import{Export: export, Client: new(smallTable), Table: "players", Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
-	if err := im.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "too large") {
-		t.Errorf("it ended with %v", err)
-	}
-}
-
-// A watchedTable notes each ID under which an item has been sent.
-type watchedTable struct {
-	flakyTable
-	ids map[string]map[string]bool // by item
-}
-
-func (w *watchedTable) CallAs(ctx context.Context, id, target string, in, out any) error {
-	var request struct{ RequestItems map[string][]writeRequest }
-	body, _ := json.Marshal(in)
-	json.Unmarshal(body, &request)
-	w.mu.Lock()
-	for _, r := range request.RequestItems["players"] {
-		item := string(r.PutRequest.Item)
-		if w.ids[item] == nil {
-			w.ids[item] = map[string]bool{}
+	f := &fakeCluster{before: func(c fakeCall) error {
+		if !c.isWrite() {
+			return nil
 		}
-		w.ids[item][id] = true
-	}
-	w.mu.Unlock()
-	return w.flakyTable.CallAs(ctx, id, target, in, out)
+		return &client.Error{Outcome: client.TableBudget, Message: "This item is too large for the table's budget ever to serve."}
+	}}
+	_, err := load(t, f, dir, t.TempDir())
+	wantError(t, err, "too large")
 }
 
-// Any attempt may still be in a paused router when the import ends. Under another ID, it would then undo the application's writes.
-func TestEveryAttemptAtAnItemHasOneIDUntilTheCheckpointIsDeleted(t *testing.T) {
-	dir, _ := writeExport(t, windowItems+1000, 500)
-	export, err := Open(dir)
-	check(t, err)
-	table := &watchedTable{flakyTable{id: "a", items: map[string]bool{}}, map[string]map[string]bool{}}
-	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
-	run := func(room int) error {
-		table.room = room
-		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
+// H161.
+func TestARejectedItemIsNamedAndANewTableTakesIt(t *testing.T) {
+	dir, _ := writeExport(t, 60)
+	f, folder := new(fakeCluster), t.TempDir()
+	var rejected atomic.Value // the ID under which that is on record
+	f.before = func(c fakeCall) error {
+		if bytes.Contains(c.body, []byte(`"0-30"`)) && (rejected.CompareAndSwap(nil, c.id) || rejected.Load() == c.id) {
+			return rejection("ValidationException")
+		}
+		return nil
 	}
-	wantIDs := func(n int) {
+	_, err := load(t, f, dir, folder)
+	wantError(t, err, "lines 26 to 50")
+	wantError(t, err, "delete the table")
+	f.table = nil
+	loadWhole(t, f, dir, folder, 60)
+}
+
+func TestAnImportFillsNoTableButItsOwn(t *testing.T) {
+	dir, _ := writeExport(t, 100, 50)
+	other, _ := writeExport(t, 100, 60)
+	refused := func(f *fakeCluster, dir, folder, says string) {
 		t.Helper()
-		for item, ids := range table.ids {
-			if len(ids) != n {
-				t.Fatalf("%s was sent under %d IDs, want %d", item, len(ids), n)
-			}
+		clear(f.table.items)
+		tags := fmt.Sprint(f.table.tags)
+		_, err := load(t, f, dir, folder)
+		if wantError(t, err, says); len(f.table.items) > 0 || fmt.Sprint(f.table.tags) != tags {
+			t.Fatalf("it left %d items, and the tags %v", len(f.table.items), f.table.tags)
 		}
 	}
-	if run(500) == nil || run(windowItems+200) == nil {
-		t.Fatal("a rejected batch was passed over")
+	f, folder := new(fakeCluster), t.TempDir()
+	loadUntilKilled(t, f, dir, folder, 0)
+	refused(f, other, folder, "another source")
+	refused(f, other, t.TempDir(), "another source")
+	_, err := loadWithKey(t, f, dir, folder, "pk:B")
+	wantError(t, err, "other keys")
+
+	loadWhole(t, f, dir, folder, 150)
+	refused(f, other, folder, errExists.Error())
+	refused(f, dir, t.TempDir(), errExists.Error())
+	if im, err := load(t, f, dir, folder); err != nil || len(f.table.items) > 0 || im.Skipped.Load() != 150 {
+		t.Fatalf("a finished import wrote %d items again: %v", len(f.table.items), err)
 	}
-	check(t, run(2*windowItems))
-	wantIDs(1)
 
-	check(t, os.Remove(checkpoint)) // this asks for the items to be written anew
-	check(t, run(2*windowItems))
-	wantIDs(2)
-}
-
-// A remadeTable is deleted and made again after its first batch.
-type remadeTable struct{ flakyTable }
-
-func (r *remadeTable) CallAs(ctx context.Context, id, target string, in, out any) error {
-	err := r.flakyTable.CallAs(ctx, id, target, in, out)
-	if len(r.items) > 0 && r.id == "a" {
-		r.id, r.items = "b", map[string]bool{}
-	}
-	return err
+	f.create(f.table.description) // by hand, by a restore, or in another cluster
+	refused(f, dir, folder, errExists.Error())
 }
 
 func TestAnImportFailsIfItsTableWasMadeAgainMeanwhile(t *testing.T) {
 	dir, _ := writeExport(t, 10, 10)
-	export, err := Open(dir)
-	check(t, err)
-	table := &remadeTable{flakyTable{id: "a", items: map[string]bool{}, room: 100}}
-	im := &Import{Export: export, Client: table, Table: "players", Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
-	if im.Run(t.Context()) == nil {
-		t.Errorf("it succeeded, with %d items of 20", len(table.items))
-	}
-}
-
-func TestAFinishedImportWritesNothingAgainThoughOtherClustersShareItsCheckpoint(t *testing.T) {
-	dir, _ := writeExport(t, 10, 10, 10, 10)
-	export, err := Open(dir)
-	check(t, err)
-	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
-	for _, want := range []int{40, 0} {
-		var imports sync.WaitGroup
-		for _, cluster := range []string{"production", "staging", "trial"} {
-			imports.Go(func() {
-				table := &flakyTable{id: cluster, items: map[string]bool{}, room: 100}
-				err := (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
-				if err != nil || len(table.items) != want {
-					t.Errorf("%d items were written to %s, want %d: %v", len(table.items), cluster, want, err)
-				}
-			})
+	f := new(fakeCluster)
+	f.before = func(c fakeCall) error {
+		if bytes.Contains(c.body, []byte(`"1-0"`)) {
+			f.create(f.table.description)
 		}
-		imports.Wait()
+		return nil
+	}
+	_, err := load(t, f, dir, t.TempDir())
+	if wantError(t, err, errRemade.Error()); len(f.table.items) > 0 {
+		t.Errorf("the new table got %d items", len(f.table.items))
 	}
 }
 
-// A restoredTable was made from a backup.
-type restoredTable struct{ flakyTable }
-
-func (r *restoredTable) CallAs(ctx context.Context, id, target string, in, out any) error {
-	if strings.HasSuffix(target, "DescribeTable") {
-		return json.Unmarshal(fmt.Appendf(nil, `{"Table":{"TableId":%q,"RestoreSummary":{"RestoreInProgress":false}}}`, r.id), out)
-	}
-	return r.flakyTable.CallAs(ctx, id, target, in, out)
-}
-
-func TestAFinishedImportIsNotWrittenOverARestoredTable(t *testing.T) {
-	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
-	run := func(table Caller, items int) error {
-		dir, _ := writeExport(t, items)
-		export, err := Open(dir)
-		check(t, err)
-		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
-	}
-	check(t, run(&flakyTable{id: "a", items: map[string]bool{}, room: 100}, 10))
-	restored := &restoredTable{flakyTable{id: "b", items: map[string]bool{}, room: 100}}
-	for range 2 { // the second time, the checkpoint knows the table
-		if err := run(restored, 10); !strings.Contains(fmt.Sprint(err), "restored from a backup") || len(restored.items) > 0 {
-			t.Errorf("it wrote %d items again, and ended with %v", len(restored.items), err)
-		}
-		check(t, run(restored, 20)) // another export is welcome
-		clear(restored.items)
-	}
-}
-
-func TestACheckpointOfRelease02IsRefusedOnlyForItsOwnTable(t *testing.T) {
+func TestACheckpointOfAnEarlierReleaseSkipsNothing(t *testing.T) {
 	dir, _ := writeExport(t, 10)
-	export, err := Open(dir)
-	check(t, err)
-	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
-	check(t, os.WriteFile(checkpoint, []byte(`{"TableID":"a","Written":{"sum":5}}`), 0o600))
-	run := func(id string) error {
-		table := &flakyTable{id: id, items: map[string]bool{}, room: 100}
-		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
-	}
-	check(t, run("b"))
-	if err := run("a"); !strings.Contains(fmt.Sprint(err), "earlier release") {
-		t.Errorf("it ended with %v", err)
-	}
+	f, folder := new(fakeCluster), t.TempDir()
+	loadUntilKilled(t, f, dir, folder, 0)
+	check(t, os.WriteFile(filepath.Join(folder, "checkpoint"), fmt.Appendf(nil, `{"TableID":%q,"Written":{"sum":5}}`, f.table.TableID), 0o600))
+	loadWhole(t, f, dir, folder, 10)
+}
+
+func TestAFileThatChangesDuringTheImportStopsIt(t *testing.T) {
+	dir, paths := writeExport(t, 10, 10)
+	f := &fakeCluster{before: func(c fakeCall) error {
+		if c.name == "CreateTable" {
+			writeGzip(t, paths[1], `{"Item":{"pk":{"S":"edited"}}}`)
+		}
+		return nil
+	}}
+	_, err := load(t, f, dir, t.TempDir())
+	wantError(t, err, errFileChanged.Error())
 }

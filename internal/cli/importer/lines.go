@@ -29,6 +29,8 @@ const maxLine = 16 << 20
 // asText drops a byte order mark, and turns the UTF-16 that one announces into UTF-8. It leaves other bytes as they are.
 func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
 
+var errNotUnicode = errors.New("it has bytes that are not UTF-8, or half of a surrogate pair: save the file as UTF-8")
+
 // readJSON reads a small file that holds one value.
 func readJSON(path string, into any) error {
 	f, err := os.Open(path)
@@ -37,7 +39,9 @@ func readJSON(path string, into any) error {
 	}
 	defer f.Close()
 	text, err := io.ReadAll(io.LimitReader(asText(f), maxLine))
-	if err == nil {
+	if err == nil && item.CheckUnicode(text) != nil {
+		err = errNotUnicode
+	} else if err == nil {
 		err = json.Unmarshal(text, into)
 	}
 	if err != nil {
@@ -135,7 +139,9 @@ func (e *Export) checkItems(ctx context.Context, table *wire.Table, read *atomic
 
 func checkLine(text []byte, schema item.Schema, indexes []index.Index) (item.Item, item.Key, error) {
 	p, err := parseLine(text)
-	if err != nil {
+	if item.CheckUnicode(text) != nil {
+		return nil, nil, errNotUnicode
+	} else if err != nil {
 		return nil, nil, err
 	}
 	it, err := item.ParseItem(p.Item)

@@ -1,70 +1,21 @@
 package importer
 
 import (
-	"context"
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"heatsink/internal/cli/client"
+	"golang.org/x/text/encoding/unicode"
 )
 
-// A recordingTable repeats an item's outcome under a request ID, as a leader does. It rejects the value "misfit" while it has an index.
-type recordingTable struct {
-	flakyTable
-	indexed  bool
-	values   map[float64]string
-	rejected map[string]bool // by ID and key
-}
-
-func (r *recordingTable) CallAs(ctx context.Context, id, target string, in, out any) error {
-	if strings.HasSuffix(target, "DescribeTable") {
-		return json.Unmarshal([]byte(`{"Table":{"TableId":"a","KeySchema":[{"AttributeName":"pk","KeyType":"HASH"}]}}`), out)
-	} else if !strings.HasSuffix(target, "BatchWriteItem") {
-		return r.flakyTable.CallAs(ctx, id, target, in, out)
+// exportOf makes one by hand, with a file for each text.
+func exportOf(t *testing.T, texts ...string) string {
+	dir := t.TempDir()
+	for i, text := range texts {
+		writeGzip(t, filepath.Join(dir, fmt.Sprint(i, ".json.gz")), text)
 	}
-	var request struct {
-		RequestItems map[string][]struct {
-			PutRequest struct {
-				Item map[string]struct {
-					N float64 `json:",string"`
-					S string
-				}
-			}
-		}
-	}
-	body, _ := json.Marshal(in)
-	err := json.Unmarshal(body, &request)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, w := range request.RequestItems["players"] {
-		key, value := w.PutRequest.Item["pk"].N, w.PutRequest.Item["v"].S
-		record := fmt.Sprintln(id, key)
-		if _, repeat := r.rejected[record]; !repeat {
-			if r.rejected[record] = r.indexed && value == "misfit"; !r.rejected[record] {
-				r.values[key] = value
-			}
-		}
-		if r.rejected[record] {
-			err = &client.Error{Outcome: client.Rejected, Type: "ValidationException"}
-		}
-	}
-	return err
-}
-
-func newRecordingTable(t *testing.T) (table *recordingTable, checkpoint string, run func(text string) error) {
-	table = &recordingTable{values: map[float64]string{}, rejected: map[string]bool{}}
-	checkpoint = filepath.Join(t.TempDir(), "checkpoint")
-	return table, checkpoint, func(text string) error {
-		dir := t.TempDir()
-		writeGzip(t, filepath.Join(dir, "items.json.gz"), text)
-		export, err := Open(dir)
-		check(t, err)
-		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
-	}
+	return dir
 }
 
 func linesOf(first, end int, spelling, value string) string {
@@ -75,61 +26,97 @@ func linesOf(first, end int, spelling, value string) string {
 	return text.String()
 }
 
+func wantValues(t *testing.T, f *fakeCluster, keys int, value string) {
+	t.Helper()
+	for key := range keys {
+		if it := f.table.items[fmt.Sprint(key)]; !strings.Contains(it, value) {
+			t.Fatalf("key %d has %s, want %q", key, it, value)
+		}
+	}
+}
+
 // D252.
 func TestAKeysLastLineWins(t *testing.T) {
-	table, _, run := newRecordingTable(t)
-	check(t, run(strings.Repeat(linesOf(0, 10, "", "earlier"), 41)+linesOf(0, 10, ".0", "last")))
-	for key := range 10 {
-		if value := table.values[float64(key)]; value != "last" {
-			t.Errorf("key %d has %q", key, value)
-		}
+	f := new(fakeCluster)
+	im, err := loadWithKey(t, f, exportOf(t, strings.Repeat(linesOf(0, 10, "", "earlier"), 41)+linesOf(0, 10, ".0", "last")), t.TempDir(), "pk:N")
+	check(t, err)
+	if wantValues(t, f, 10, "last"); im.Replaced.Load() != 410 || im.Written.Load() != 10 {
+		t.Errorf("it wrote %d items, and left out %d", im.Written.Load(), im.Replaced.Load())
 	}
 }
 
 func TestTheLastFileWinsThoughItIsACopyOfTheFirst(t *testing.T) {
-	table, checkpoint, _ := newRecordingTable(t)
-	dir := t.TempDir()
-	for i, value := range []string{"usual", "sale", "usual"} {
-		writeGzip(t, filepath.Join(dir, fmt.Sprint(i, ".json.gz")), linesOf(0, 1, "", value))
-	}
-	export, err := Open(dir)
+	f, usual := new(fakeCluster), linesOf(0, 1, "", "usual")
+	_, err := loadWithKey(t, f, exportOf(t, usual, linesOf(0, 1, "", "sale"), usual), t.TempDir(), "pk:N")
 	check(t, err)
-	if check(t, (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())); table.values[0] != "usual" {
-		t.Errorf("the item has %q", table.values[0])
+	wantValues(t, f, 1, "usual")
+}
+
+// By then the table has forgotten the ID of the first file's write, and remembers that of the last's.
+func TestAKeysLastLineWinsInARunThatStartsOver(t *testing.T) {
+	f, dir := new(fakeCluster), exportOf(t, linesOf(0, 2, "", "earlier"), linesOf(0, 1, "", "last"))
+	f.before = func(c fakeCall) error {
+		if strings.Contains(string(c.body), "last") {
+			f.minute += 12
+		} else if c.name == "UntagResource" {
+			return errKilled
+		}
+		return nil
+	}
+	_, err := loadWithKey(t, f, dir, t.TempDir(), "pk:N")
+	wantError(t, err, errKilled.Error())
+	f.before = nil
+	_, err = loadWithKey(t, f, dir, t.TempDir(), "pk:N")
+	check(t, err)
+	wantValues(t, f, 1, "last")
+}
+
+func TestRepeatedKeysAreFoundAcrossBuckets(t *testing.T) {
+	keys, err := newKeyLog(7 * bytesPerBucket)
+	check(t, err)
+	defer keys.close()
+	for at := range int64(2500) {
+		check(t, keys.add(fmt.Append(nil, at%1000), at))
+	}
+	replaced, err := keys.replaced(2500)
+	check(t, err)
+	for at := range int64(2500) {
+		if replaced.has(at) != (at < 1500) {
+			t.Fatalf("is %d replaced? %v", at, replaced.has(at))
+		}
 	}
 }
 
 // H162.
-func TestAFileWithABadLineSendsNothingAndCanBeMended(t *testing.T) {
-	table, _, run := newRecordingTable(t)
-	text := "\n" + linesOf(0, windowItems+1, "", "v") + " \r\n"
-	if err := run(text + `{"Item":`); err == nil || !strings.Contains(err.Error(), fmt.Sprint("line ", windowItems+4)) || len(table.values) > 0 {
-		t.Errorf("it wrote %d items, and ended with %v", len(table.values), err)
+func TestAFileWithABadLineMakesNoTableAndCanBeMended(t *testing.T) {
+	f, folder, text := new(fakeCluster), t.TempDir(), "\n"+linesOf(0, windowItems+1, "", "v")+" \r\n"
+	for line, says := range map[string]string{
+		`{"Item":`:                                                "each line must be",
+		`{"Item":{"pk":1}}`:                                       "not valid DynamoDB JSON",
+		`{"Item":{"pk":{"S":"1"}}}`:                               "doesn't fit the keys",
+		`{"Item":{"other":{"N":"1"}}}`:                            "doesn't fit the keys",
+		linesOf(0, 1, "", strings.Repeat("x", 500_000)):           "size",
+		`{"Item":{"pk":{"N":"1"},"v":{"S":"caf` + "\xe9" + `"}}}`: "UTF-8",
+	} {
+		_, err := loadWithKey(t, f, exportOf(t, text+line), folder, "pk:N")
+		wantError(t, err, fmt.Sprint("line ", windowItems+4))
+		if wantError(t, err, says); f.table != nil {
+			t.Fatal("it made a table")
+		}
 	}
-	if check(t, run(text)); len(table.values) != windowItems+1 {
-		t.Errorf("it wrote %d items", len(table.values))
-	}
+	_, err := loadWithKey(t, f, exportOf(t, text), folder, "pk:N")
+	check(t, err)
+	wantValues(t, f, windowItems+1, "v")
 }
 
-// H161.
-func TestAnImportGoesOnOnceTheCauseOfARejectionIsGone(t *testing.T) {
-	const misfit, all = windowItems + 30, windowItems + 100
-	text := linesOf(0, misfit, "", "v") + linesOf(misfit, misfit+1, "", "misfit") + linesOf(misfit+1, all, "", "v")
-	for _, lost := range []bool{false, true} {
-		for _, blank := range []string{"", "\n\n"} {
-			table, checkpoint, run := newRecordingTable(t)
-			table.indexed = true
-			for range 3 {
-				if err := run(blank + text); err == nil || !strings.Contains(err.Error(), fmt.Sprint("lines ", windowItems+26+len(blank))) {
-					t.Fatalf("beside the index it ended with %v", err)
-				}
-			}
-			if table.indexed = false; lost {
-				check(t, os.Remove(checkpoint))
-			}
-			if check(t, run(blank+text)); len(table.values) != all {
-				t.Errorf("it wrote %d items", len(table.values))
-			}
-		}
+func TestFilesAreReadAsWindowsSavesThem(t *testing.T) {
+	text := strings.ReplaceAll(linesOf(0, 3, "", "Zoë"), "\n", "\r\n")
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	check(t, err)
+	for _, saved := range []string{text, "\ufeff" + text, wide} {
+		f := new(fakeCluster)
+		_, err := loadWithKey(t, f, exportOf(t, saved), t.TempDir(), "pk:N")
+		check(t, err)
+		wantValues(t, f, 3, "Zoë")
 	}
 }

@@ -40,6 +40,9 @@ func PlanKeys(name, partitionKey, sortKey string) (*Plan, error) {
 			s.AttributeDefinitions = append(s.AttributeDefinitions, request.AttributeDefinition{AttributeName: attribute, AttributeType: kind})
 		}
 	}
+	if keys := p.description.KeySchema; len(keys) == 2 && keys[0].AttributeName == keys[1].AttributeName {
+		return nil, errors.New("the partition key and the sort key must be different attributes")
+	}
 	_, err := p.build()
 	return p, err
 }
@@ -142,9 +145,12 @@ func (p *Plan) chooseIndexes() error {
 	if _, err := p.build(); err != nil {
 		return fmt.Errorf("no such table can be made here: %w", err)
 	}
-	keeps := func(name string, before description) bool {
+	keeps := func(last indexDefinition, before description) bool {
 		_, err := p.build()
-		if p.lose(err != nil, "the index %q (%v)", name, err); err != nil {
+		if err != nil && len(last.KeySchema) > 2 {
+			err = errors.New("its key has more than two attributes") // which the cluster says at length
+		}
+		if p.lose(err != nil, "the index %q (%v)", last.IndexName, err); err != nil {
 			*d = before
 		}
 		return err == nil
@@ -152,7 +158,7 @@ func (p *Plan) chooseIndexes() error {
 	for _, l := range locals {
 		before := *d
 		d.LocalSecondaryIndexes = append(d.LocalSecondaryIndexes, l)
-		keeps(l.IndexName, before)
+		keeps(l, before)
 	}
 	for _, g := range globals {
 		if g.IndexStatus == "DELETING" {
@@ -162,7 +168,7 @@ func (p *Plan) chooseIndexes() error {
 			g.ProvisionedThroughput = d.ProvisionedThroughput
 		}
 		before := *d
-		if d.GlobalSecondaryIndexes = append(d.GlobalSecondaryIndexes, g); keeps(g.IndexName, before) {
+		if d.GlobalSecondaryIndexes = append(d.GlobalSecondaryIndexes, g); keeps(g.indexDefinition, before) {
 			p.loseWarmth(fmt.Sprintf("the index %q's", g.IndexName), g.budgets)
 		}
 	}

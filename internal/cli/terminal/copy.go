@@ -71,7 +71,7 @@ func (c *Import) copyTables(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("interrupted after %d items. The same command goes on from %s", job.Written.Load()+job.Skipped.Load(), job.Checkpoints)
 	} else if err != nil {
-		return fmt.Errorf("%d of %d tables have been copied. The same command goes on with the others.\n%w", len(done), len(tables), err)
+		return fmt.Errorf("%d of %d tables have been copied. Once these errors are mended, the same command goes on with the others.\n%w", len(done), len(tables), err)
 	}
 	return c.say(object{"Tables": done, "NotCarriedOver": lost}, "Copied and verified %d tables. This run wrote %d items in %v.",
 		len(done), job.Written.Load(), time.Since(began).Round(100*time.Millisecond))

@@ -115,7 +115,7 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 }
 
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
-	if err := s.cfg.check(meta); err != nil {
+	if err := cmp.Or(s.cfg.check(meta), requireForImport(now, s.Levels, meta)); err != nil {
 		return err
 	}
 	switch t := s.tables.byName[meta.Name]; {
@@ -157,7 +157,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	}
 	apply(update, meta)
 	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
-	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta)); err != nil {
+	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta), requireForImport(now, s.Levels, meta)); err != nil {
 		return nil, err
 	}
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,7 @@ import (
 
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // Tags that mean something to Heatsink.
@@ -92,7 +94,7 @@ func (p Policy) check(t *wire.Table) error {
 		return invalid("a PROVISIONED table needs ReadCapacityUnits and WriteCapacityUnits of at least 1")
 	case max(b.ReadUnits, b.WriteUnits) > maxBudget:
 		return status.Errorf(codes.ResourceExhausted, "a budget may be at most %d units a second", maxBudget)
-	case len(t.Tags) > maxTags:
+	case max(importTags(t), len(t.Tags)-importTags(t)) > maxTags: // an import's leave room for all that its source has
 		return invalid("a table may have at most %d tags", maxTags)
 	}
 	for key, value := range t.Tags {
@@ -121,10 +123,28 @@ func checkTag(key, value string) error {
 		if value != "on" && value != "off" {
 			return invalid("the tag %s must be on or off, not %q", key, value)
 		}
-	case strings.HasPrefix(key, ownTagPrefix):
+	case strings.HasPrefix(key, ownTagPrefix) && !wire.IsImportTag(key):
 		return invalid("unknown tag %s: Heatsink's own are %s, %s, %s and %s", key, partitionsTag, reshapeTag, shareReadsTag, combineWritesTag)
 	}
 	return nil
+}
+
+func importTags(t *wire.Table) (n int) {
+	for key := range t.Tags {
+		if wire.IsImportTag(key) {
+			n++
+		}
+	}
+	return n
+}
+
+// requireForImport keeps an import from beginning while a router may ignore the table ID that its writes name.
+// Control of release 0.4 rejects the tags too, so no import runs below that level, whichever build it meets.
+func requireForImport(now time.Duration, levels *Levels, t *wire.Table) error {
+	if importTags(t) == 0 {
+		return nil
+	}
+	return levels.Require(now, level.Imports)
 }
 
 // initialPartitions is for a table that has passed check.

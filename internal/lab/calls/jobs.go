@@ -226,12 +226,13 @@ func (r *rig) importExport(ctx context.Context, t *table) error {
 	name := t.name + "-imported"
 	dir := filepath.Join(r.dir, name)
 	defer os.RemoveAll(dir)
-	if err := errors.Join(os.Mkdir(dir, 0o700), t.export(filepath.Join(dir, "items.json.gz")), r.create(ctx, name, noIndex)); err != nil {
+	like, _ := json.Marshal(map[string]any{"Table": definition(name, noIndex)})
+	if err := errors.Join(os.Mkdir(dir, 0o700), t.export(filepath.Join(dir, "items.json.gz")), os.WriteFile(filepath.Join(dir, "table.json"), like, 0o600)); err != nil {
 		return err
 	}
 	err := r.timeOnce("import", t, replicas*t.bytes(), func() error {
 		m := r.cluster.Manifest()
-		cmd := exec.CommandContext(ctx, r.Binary, "import", name, dir, "--endpoints", m.Endpoints()[0], "--access-key", m.AccessKey)
+		cmd := exec.CommandContext(ctx, r.Binary, "import", name, dir, "--like", "table.json", "--endpoints", m.Endpoints()[0], "--access-key", m.AccessKey)
 		cmd.Dir, cmd.Env = dir, []string{"HEATSINK_SECRET_KEY=" + m.SecretKey} // and no more, since an operator's shell may name another cluster
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, out)

@@ -27,6 +27,7 @@ const (
 	Oldest Level = 4
 
 	RestoredIDs Level = 5 // a restored table knows that it has all its request IDs
+	Imports     Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
 	latest Level = 5
 )
