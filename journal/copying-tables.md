@@ -31,3 +31,5 @@ We guessed that pauses of up to a second were the reason, and were wrong: shorte
 
 **What it can't do.** A mismatch says how many items each end has, but not which differ, and the cure is to copy again. Nothing follows a source that is still being written.
 It has not met DynamoDB itself: regions, session tokens and its descriptions were tested only against a mock.
+
+Request IDs, checkpoints and the target table have [changed since](imports.md).

@@ -269,7 +269,11 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D107](d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |
 | [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
 | [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
-| [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
+| [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | fixed |
+| [D350](d350-unfinished-export-is-imported.md) | half of an unfinished export was imported, with exit status 0 | fixed |
+| [D351](d351-second-source-passes-for-the-first.md) | a second source without a `TableId` was called copied and verified, with nothing copied | fixed |
+| [D352, H353](d352-h353-what-a-copy-did-not-know.md) | `import --from` dropped what it didn't know in silence, or could never finish | fixed |
+| [D354](d354-import-shrinks-on-demand-table.md) | `import --from` gave a busy on-demand table the default budget, in silence | fixed |
 | [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | **partly open** |
 | [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
 | [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |

@@ -14,3 +14,5 @@ The batch then undid both the newer export's item and the application's acknowle
 **Cost.** Two exports can't be imported into one table at once.
 
 **Test.** `TestAnotherExportIsRefusedThoughTheStoppedOnesCheckpointIsLost`.
+
+**Since then** [an import makes its own table](../imports.md), which has replaced this fix. Its test is now `TestAnImportFillsNoTableButItsOwn`.

@@ -15,3 +15,5 @@ A new ID for each batch's unprocessed items was rejected: a later run may write 
 **Cost.** An unprocessed item is refused under the same ID for the rest of that second. 30,000 items at a budget of 2,000 took 17.7 s against 16.8, and 400 at a budget of 20 took 21.7 s against 20.7 (one run each, on a busy machine).
 
 **Test.** `TestEveryAttemptAtAnItemHasOneIDUntilTheCheckpointIsDeleted`. The paused router's case was run again, and none of 600 writes was undone.
+
+**Since then** [an import makes its own table](../imports.md), which has replaced this fix. Its test is now `TestEveryRunSendsTheSameBatchesUnderTheSameIDs`.

@@ -13,4 +13,4 @@
 
 **Tests.** `TestAnImportIntoARemadeTableLeavesNoStoppedOnesBatchAbleToLand` and `TestACopyThatIsBegunAfreshLeavesNoStoppedOnesWriteAbleToLand`.
 
-What is left is listed under K11.
+That fix and its tests have since been replaced: see [K11](k11-an-import-that-is-begun-afresh.md).

@@ -13,3 +13,5 @@ Our first fix then forgot the earlier export. Another tester ran a script with t
 **Cost.** An import that 0.2 began must start again, since its checkpoint names no export. So must one whose folder has gained or lost a file.
 
 **Test.** `TestASecondExportIsImportedWholeThoughItSharesAFileWithTheFirst`.
+
+**Since then** [an import makes its own table](../imports.md), which has replaced this fix. Its test is now `TestAnImportFillsNoTableButItsOwn`.

@@ -14,3 +14,5 @@ A restored table is refused an export that has ended in any table of the checkpo
 **Cost.** The file has a new form. To import an export again into a restored table, delete the file. On a file system that can't lock a folder, two imports at once can still lose each other's progress (reasoned).
 
 **Tests.** `TestAFinishedImportWritesNothingAgainThoughOtherClustersShareItsCheckpoint` and `TestAFinishedImportIsNotWrittenOverARestoredTable`.
+
+**Since then** [an import makes its own table](../imports.md), which has replaced this fix. Its test is now `TestAnImportFillsNoTableButItsOwn`.

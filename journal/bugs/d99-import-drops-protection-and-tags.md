@@ -23,3 +23,5 @@ A tester found that the first fix failed for good on a tag that the target rejec
 **Cost.** A few more calls at the end of a copy.
 
 **Test.** `TestACopyIntoAnEmptyTableAddsTagsAndProtection` (`e2e/backup`).
+
+**Since then** [an import makes its own table](../imports.md), which has replaced this fix. Its test is now `TestACopyLeavesAnEmptyTableThatItDidNotCreateAsItIs`.

@@ -11,3 +11,5 @@
 **Cost.** That window is written twice. Without its checkpoint, an import finds those further IDs by their recorded rejections, and for eight runs at most. A copy finds them in the same way. So neither covers an ID whose predecessor's record has just expired, which would take a late batch as well to matter.
 
 **Tests.** `TestAnImportGoesOnOnceTheCauseOfARejectionIsGone`, and for a copy `TestAResumedCopyRepeatsNoOldRejection`. The script is `e2e/scripts/imports/import_repeats_an_old_rejection.py`.
+
+**Since then** [an import makes its own table](../imports.md), which has replaced this fix. Its test is now `TestARejectedItemIsNamedAndANewTableTakesIt`.

@@ -10,4 +10,4 @@
 
 **Cost.** The export is decompressed and parsed twice. An item that only the table rejects is still found midway, and its mended file must still wait.
 
-**Test.** `TestAFileWithABadLineSendsNothingAndCanBeMended`. The script is `experiments/connectors/mended_export_is_refused.py` (at `539f7ade`).
+**Test.** `TestAFileWithABadLineMakesNoTableAndCanBeMended`. The script is `experiments/connectors/mended_export_is_refused.py` (at `539f7ade`).

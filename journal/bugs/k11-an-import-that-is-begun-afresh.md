@@ -10,7 +10,7 @@ Loss; operator's action and a delayed request. Source: a warning in `docs/migrat
 
 **Cause.** Only the checkpoint knew the IDs of the stopped run's batches.
 
-**Fix.** Until an import ends, its table has a tag with the prefix of those IDs. Another import of that export sends each batch under that prefix too, so a late copy is a repeat. It then sends the batch under its own IDs, since a repeat wouldn't bring back an item that was deleted meanwhile.
+**First fix.** Until an import ends, its table has a tag with the prefix of those IDs. Another import of that export sends each batch under that prefix too, so a late copy is a repeat. It then sends the batch under its own IDs, since a repeat wouldn't bring back an item that was deleted meanwhile.
 
 We weighed two other ways. IDs that are derived from the table and the export would make a second import write nothing, in silence. Waiting 15 minutes needs the same tag, and is slower.
 
@@ -18,9 +18,11 @@ We weighed two other ways. IDs that are derived from the table and the export wo
 
 **Without a tag.** A key without `admin` can't set the tag, nor can any key on a table with 50 tags. Such an import keeps the same record in a hidden file beside its checkpoint, which it removes at its end. So deleting the checkpoint, as the manual says to, no longer loses the IDs.
 
-**What is left.** Such an import that is begun afresh in another folder knows nothing of the stopped one. We weighed three cures, and built none. Refusing to import without a tag would break 0.3's documented use. Waiting 15 minutes would slow every import by such a key, since none can tell that it is the first. Letting any writer set that tag would let it make changes to the catalog.
+**What that left.** Such an import that is begun afresh in another folder knows nothing of the stopped one. We weighed three cures, and built none. Refusing to import without a tag would break 0.3's documented use. Waiting 15 minutes would slow every import by such a key, since none can tell that it is the first. Letting any writer set that tag would let it make changes to the catalog.
 
 The same goes for [a table that was made again](d261-import-into-a-remade-table.md), if the checkpoint is gone too. If another export is then imported, or an item has left the source of `--from`, there is nothing to send under the old ID.
 One cure would cover all of these: a write that names its run, and a table that serves only its latest run. That is a new kind of request.
 
-**Tests.** `TestALateBatchOfAStoppedImportOverwritesNothing`, `TestAnImportThatIsBegunAfreshLeavesNoStoppedOnesBatchAbleToLand` and `TestAnImportIsSafelyBegunAfreshByAKeyThatMayNotTag`. `TestAnImportIsSafelyBegunAfreshInAnotherFolderByAKeyThatMayNotTag` shows what is left.
+**How it ended.** [An import makes its own table](../imports.md), and each write names that table's ID. The hidden files, the second writing and the rounds of IDs are gone.
+
+**Tests.** `TestNoLateWriteOfAStoppedRunLands`, `TestNoLateWriteOfAStoppedCopyLands` and `TestACheckpointIsVoidOnceARunInAnotherFolderHasWritten`. On real processes, `TestALateBatchOfAStoppedImportOverwritesNothing` and `TestAStoppedImportsLateWritesUndoNothingAfterAFreshStart`.

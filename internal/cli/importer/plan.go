@@ -177,7 +177,7 @@ func (p *Plan) chooseIndexes() error {
 
 // creation returns a CreateTable, with those of the global indexes that are given.
 func (p *Plan) creation(globals []globalIndex) object {
-	in, s := p.description.billing().request(p.Name), p.description.normal()
+	in, s := p.description.billing().request(p.Name), p.description.schema
 	keys := s.KeySchema
 	for _, l := range s.LocalSecondaryIndexes {
 		in["LocalSecondaryIndexes"], keys = s.LocalSecondaryIndexes, slices.Concat(keys, l.KeySchema)
@@ -187,7 +187,7 @@ func (p *Plan) creation(globals []globalIndex) object {
 		creations, keys = append(creations, g.creation(g.billing())), slices.Concat(keys, g.KeySchema)
 		in["GlobalSecondaryIndexes"] = creations
 	}
-	in["KeySchema"], in["AttributeDefinitions"] = s.KeySchema, p.description.attributesOf(keys)
+	in["KeySchema"], in["AttributeDefinitions"] = s.KeySchema, s.attributesOf(keys)
 	in["DeletionProtectionEnabled"] = p.description.DeletionProtectionEnabled
 	return in
 }
