@@ -96,7 +96,9 @@ func (f file) eachLine(ctx context.Context, read *atomic.Int64, take func(line i
 }
 
 func parseLine(line []byte) (p put, err error) {
-	if err = json.Unmarshal(line, &p); err != nil {
+	if err = json.Unmarshal(line, &p); err != nil && bytes.ContainsRune(line, '\r') {
+		err = errors.New("it has a carriage return without a line feed: end each line with LF or CRLF")
+	} else if err != nil {
 		err = fmt.Errorf(`each line must be one {"Item":{...}}, in DynamoDB JSON, and this one is %.60q: %w`, line, err)
 	} else if p.Item == nil {
 		err = errors.New("it has no Item: only a full export can be imported, not an incremental one")

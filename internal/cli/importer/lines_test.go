@@ -91,10 +91,11 @@ func TestRepeatedKeysAreFoundAcrossBuckets(t *testing.T) {
 func TestAFileWithABadLineMakesNoTableAndCanBeMended(t *testing.T) {
 	f, folder, text := new(fakeCluster), t.TempDir(), "\n"+linesOf(0, windowItems+1, "", "v")+" \r\n"
 	for line, says := range map[string]string{
-		`{"Item":`:                                                "each line must be",
-		`{"Item":{"pk":1}}`:                                       "not valid DynamoDB JSON",
-		`{"Item":{"pk":{"S":"1"}}}`:                               "doesn't fit the keys",
-		`{"Item":{"other":{"N":"1"}}}`:                            "doesn't fit the keys",
+		"{}\r{}":                       "carriage return",
+		`{"Item":`:                     "each line must be",
+		`{"Item":{"pk":1}}`:            "not valid DynamoDB JSON",
+		`{"Item":{"pk":{"S":"1"}}}`:    "doesn't fit the keys",
+		`{"Item":{"other":{"N":"1"}}}`: "doesn't fit the keys",
 		linesOf(0, 1, "", strings.Repeat("x", 500_000)):           "size",
 		`{"Item":{"pk":{"N":"1"},"v":{"S":"caf` + "\xe9" + `"}}}`: "UTF-8",
 	} {

@@ -62,6 +62,8 @@ func (e *Export) checkManifests(dir string) error {
 // checkCounts compares the items with the summary. A table has each key once, so repeats in its export mean that the keys were given wrongly.
 func (e *Export) checkCounts(c contents) error {
 	switch {
+	case c.items == 0 && !e.Checked:
+		return errors.New("the export's files hold no items, and it has no manifest to show that its table was empty")
 	case e.summary == nil:
 	case e.summary.ItemCount != nil && *e.summary.ItemCount != c.items:
 		return fmt.Errorf("%s counts %d items, but the files hold %d: copy the export again", summaryName, *e.summary.ItemCount, c.items)

@@ -48,3 +48,10 @@ func TestAForgottenSortKeyLosesNoItems(t *testing.T) {
 	_, err = load(t, new(fakeCluster), dir, t.TempDir())
 	wantError(t, err, "Is there a sort key?")
 }
+
+func TestOnlyAManifestShowsThatATableWasEmpty(t *testing.T) {
+	_, err := load(t, new(fakeCluster), exportOf(t, ""), t.TempDir())
+	wantError(t, err, "hold no items")
+	dir, _ := writeExport(t, 0)
+	loadWhole(t, new(fakeCluster), dir, t.TempDir(), 0)
+}

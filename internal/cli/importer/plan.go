@@ -142,6 +142,11 @@ func (p *Plan) chooseIndexes() error {
 	d := &p.description
 	locals, globals := d.LocalSecondaryIndexes, d.GlobalSecondaryIndexes
 	d.LocalSecondaryIndexes, d.GlobalSecondaryIndexes = nil, nil
+	for _, key := range d.KeySchema {
+		if d.attributesOf([]request.KeySchemaElement{key}) == nil {
+			return fmt.Errorf("its key %q is not among its AttributeDefinitions", key.AttributeName)
+		}
+	}
 	if _, err := p.build(); err != nil {
 		return fmt.Errorf("no such table can be made here: %w", err)
 	}

@@ -61,6 +61,8 @@ func TestWhateverIsDescribedIsPlannedOrNamed(t *testing.T) {
 func TestATableThatCannotBeMadeHasNoPlan(t *testing.T) {
 	_, err := planFrom("players", described(`"KeySchema":[{"AttributeName":"pk","KeyType":"HASH"},{"AttributeName":"cup","KeyType":"HASH"}]`))
 	wantError(t, err, "no such table can be made")
+	_, err = planFrom("players", described(`"KeySchema":[{"AttributeName":"PK","KeyType":"HASH"}]`))
+	wantError(t, err, `"PK" is not among`)
 	_, err = PlanKeys("players", "pk", "sk:number")
 	wantError(t, err, ":N for a number")
 	_, err = PlanKeys("players", "pk", "pk")
