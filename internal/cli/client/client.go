@@ -87,6 +87,9 @@ type Request struct {
 	Body   []byte
 	Timed  bool // ask for a Server-Timing header
 	Lease  Lease
+
+	// If SDKAttempt isn't zero, the ID is sent as an AWS SDK's own, with this count of its attempts.
+	SDKAttempt int
 }
 
 // A Lease confines a write to one table, and to a time. The zero Lease confines nothing.
@@ -127,7 +130,11 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 		req.Header.Set("X-Heatsink-Timing", "1")
 	}
 	req.SetBodyRaw(r.Body)
-	c.signer.SignWriteTo(&req.Header, host, r.Target, string(r.ID), r.Lease.TableID, r.Body, now)
+	if r.SDKAttempt > 0 {
+		c.signer.SignAsSDK(&req.Header, host, r.Target, string(r.ID), r.SDKAttempt, r.Body, now)
+	} else {
+		c.signer.SignWriteTo(&req.Header, host, r.Target, string(r.ID), r.Lease.TableID, r.Body, now)
+	}
 
 	answer.Outcome = NoAnswer
 	if answer.failure = router.DoTimeout(req, &answer.resp, timeout); answer.failure == nil {
