@@ -32,6 +32,7 @@ const (
 	RestoredIDs   Level = 5 // a restored table knows that it has all its request IDs
 	KeptSets      Level = 5 // a backup set records how long it is kept
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
+	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
 	latest Level = 5
 )
