@@ -56,6 +56,7 @@ wrong answers don't suffer from that. Latencies do.
 - [minting](minting.md): no token is minted twice, even behind a firewall
 - [old-disks](old-disks.md): suspect every restart
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
+- [comparing-replicas](comparing-replicas.md): digests at one entry, and a difference that is logged as data, against a majority's vote
 - [seals](seals.md): proof left with one peer, so that a planned reboot needn't either
 - [failing-every-call-of-a-node](failing-every-call-of-a-node.md): a test that fails each call on a node's disk in turn
 - [holes](holes.md): a chain through every batch, since the last sync doesn't prove those before it

@@ -64,6 +64,14 @@ groups:
           summary: "The p99 of single-item requests is over 100 ms."
           runbook: docs/runbooks/alerts.md#heatsinkrequestsslow
 
+      # Over 5 minutes, since an election of control hides it until the leaders have reported again.
+      - alert: HeatsinkReplicasDiffer
+        expr: max(max_over_time(heatsink_control_disputed_partitions[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Some items are refused, because their replicas were found to differ."
+          runbook: docs/runbooks/alerts.md#heatsinkreplicasdiffer
+
       - alert: HeatsinkPartitionsUnhealthy
         expr: max(heatsink_control_unhealthy_partitions) > 0
         for: 30m

@@ -325,6 +325,25 @@ tests:
       - {series: 'heatsink_control_elected{instance="c"}', values: 0x40}
     alert_rule_test: [{alertname: HeatsinkRouterOutOfTouch, eval_time: 40m}]
 
+  - name: HeatsinkReplicasDiffer fires, through an election
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_disputed_partitions{instance="a"}', values: 0x30 1x7 stale}
+      - {series: 'heatsink_control_disputed_partitions{instance="b"}', values: _x40 0}
+    alert_rule_test:
+      - alertname: HeatsinkReplicasDiffer
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "Some items are refused, because their replicas were found to differ."
+              runbook: docs/runbooks/alerts.md#heatsinkreplicasdiffer
+  - name: but not once the copies have been chosen
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_disputed_partitions{instance="a"}', values: 1x30 0x10}
+    alert_rule_test: [{alertname: HeatsinkReplicasDiffer, eval_time: 40m}]
+
   - name: HeatsinkBackupHeldUp fires, through an election
     interval: 1m
     input_series:

@@ -65,24 +65,28 @@ func eachRelease(t *testing.T, opens bool, test func(t *testing.T, r release, di
 		}
 		t.Run(r.commit, func(t *testing.T) {
 			t.Parallel()
-			Check(t, workload.Until(Patiently(t), func() error { // copies of the test take turns
-				turn, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", r.port))
-				if err == nil {
-					t.Cleanup(func() { turn.Close() })
-				}
-				return err
-			}))
-			if *recordWith != "" {
-				t.Run("recording", r.record)
-			}
-			fixture, err := zip.OpenReader(r.fixture())
-			Check(t, err)
-			defer fixture.Close()
-			dir := t.TempDir()
-			Check(t, os.CopyFS(dir, fixture))
-			test(t, r, dir)
+			test(t, r, r.unpack(t))
 		})
 	}
+}
+
+func (r release) unpack(t *testing.T) string {
+	Check(t, workload.Until(Patiently(t), func() error { // copies of the test take turns
+		turn, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", r.port))
+		if err == nil {
+			t.Cleanup(func() { turn.Close() })
+		}
+		return err
+	}))
+	if *recordWith != "" {
+		t.Run("recording", r.record)
+	}
+	fixture, err := zip.OpenReader(r.fixture())
+	Check(t, err)
+	defer fixture.Close()
+	dir := t.TempDir()
+	Check(t, os.CopyFS(dir, fixture))
+	return dir
 }
 
 // passing are the parts of an answer that a restart may change.
@@ -157,6 +161,7 @@ func TestTheFoldersSecretsAndBackupsOfEarlierReleasesOpenWhole(t *testing.T) {
 		}
 		Check(t, c.WaitReady(Patiently(t)))
 		want("", said, db.survey())
+		db.awaitComparison(0)
 	})
 }
 

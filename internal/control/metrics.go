@@ -42,6 +42,8 @@ var (
 	partitionsGauge = gauge("partitions", "Partitions.")
 	unhealthyGauge  = gauge("unhealthy_partitions", "Partitions with fewer than three replicas up and caught up.")
 	leaderlessGauge = gauge("leaderless_partitions", "Partitions with no known leader.")
+	uncomparedGauge = gauge("uncompared_partitions", "Partitions whose replicas have yet to be compared after an upgrade, or on an operator's order.")
+	disputedGauge   = gauge("disputed_partitions", "Partitions with items that are refused because their replicas differed.")
 	movesGauge      = gauge("moves", "Replicas being moved.")
 	heldUpGauge     = gauge("backups_held_up", "Backups, restores and deletions of backups that are failing, and being tried again.")
 	overdueGauge    = gauge("backup_overdue", "1 if the newest complete scheduled backup began more than twice --backup-every ago.")
@@ -102,6 +104,8 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit(partitionsGauge, c.Partitions)
 	emit(unhealthyGauge, c.UnhealthyPartitions)
 	emit(leaderlessGauge, c.LeaderlessPartitions)
+	emit(uncomparedGauge, c.UncomparedPartitions)
+	emit(disputedGauge, c.DisputedPartitions)
 	emit(movesGauge, c.Moves)
 	emit(heldUpGauge, uint32(len(l.sets.HeldUp())))
 	var overdue uint32

@@ -227,6 +227,10 @@ func addStats(sum *shard.Stats, s shard.Stats) {
 	sum.Delegated += s.Delegated
 	sum.Yields += s.Yields
 	sum.LocksSettled += s.LocksSettled
+	sum.Compared.Stretches += s.Compared.Stretches
+	sum.Compared.Passes += s.Compared.Passes
+	sum.Compared.Mismatches += s.Compared.Mismatches
+	sum.Compared.Disputes += s.Compared.Disputes
 	sum.Admission.Admitted += s.Admission.Admitted
 	sum.Admission.Units += s.Admission.Units
 	sum.Admission.Waited += s.Admission.Waited

@@ -276,7 +276,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D182](d182-salvage-revives-expiry.md) | a salvaged partition deletes items though time to live is off | fixed |
 | [D183](d183-a-lost-pair-serves-again.md) | two lost nodes that wake after a salvage serve as a second group | fixed |
 | [K7](k7-items-expire-early-if-most-machines.md) | items expire early if most machines reboot with their clocks ahead while the routers are down | fixed |
-| [K10](k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | **partly open** |
+| [K10](k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | fixed |
 | [F97](f97-expiry-is-late-after-a-power-cut.md) | items expire late after every machine has rebooted | open |
 | [H112](h112-an-exact-date-is-outvoted.md) | expiry stays late though one node's machine has timed the outage | fixed |
 | [D107](d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |

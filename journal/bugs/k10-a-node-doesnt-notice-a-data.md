@@ -30,3 +30,11 @@ Lines are appended without a sync, so a power cut can leave the newest files in 
 **Tests.** `TestASwappedFileCostsTheStore`, `TestAFileThatIsSwappedUnderARunningStoreIsNotServed`, `TestACopyOfAFolderKeepsItsStore` and `TestFilesWhoseSumsAreDamagedAreKeptAndGetNewOnes`.
 
 **An independent tester's verdict:** the argument on 0.2's gap holds for one store alone, but overlooks the other two replicas, whose digests at one applied index would show the gap.
+
+## How it ended
+
+The replicas are now [compared](../comparing-replicas.md). Every partition with older items does that when its cluster reaches level 5, and `status --check` fails until it has. No later release makes unchained writes, so that one pass ends the gap. An item that differs is refused until an operator has chosen a copy.
+
+`TestAGapAmongUnchainedWritesIsNoticed` asked one store to notice, which the argument above rules out. It now takes an item out of one node of 0.2's recorded cluster, starts this release on it, and wants the item disputed with no command given.
+
+A gap that a move or a later write had already spread to all three replicas leaves nothing to find.

@@ -13,7 +13,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
@@ -65,6 +67,33 @@ func callDirect[In, Out any](ctx context.Context, d *Direct, address string, cal
 // survey finds the running processes, and changes nothing.
 func (d *Direct) survey(ctx context.Context, out io.Writer) (*search, error) {
 	return searchAll(ctx, out, d.Addresses, d.assessor(ctx))
+}
+
+// findNodes returns every node that is running.
+func (d *Direct) findNodes(ctx context.Context, out io.Writer) ([]string, error) {
+	if err := d.load(); err != nil {
+		return nil, err
+	}
+	s, err := d.survey(ctx, out)
+	if err != nil {
+		return nil, err
+	}
+	return s.those(func(a *wire.DiskTrusted) bool { return !a.Elected && !a.AskAgain }), s.checkComplete()
+}
+
+// callEach makes the same call of each node, and returns the answers in their order.
+func callEach[In, Out any](ctx context.Context, d *Direct, nodes []string, call func(wire.OperatorClient, context.Context, *In, ...grpc.CallOption) (*Out, error), in *In) ([]*Out, error) {
+	answers := make([]*Out, len(nodes))
+	var asking errgroup.Group
+	for i, address := range nodes {
+		asking.Go(func() (err error) {
+			if answers[i], err = callDirect(ctx, d, address, call, in); err != nil {
+				return fmt.Errorf("%s: %s", address, status.Convert(err).Message())
+			}
+			return nil
+		})
+	}
+	return answers, asking.Wait()
 }
 
 type asker func(address string) (*wire.DiskTrusted, error)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
-	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/data/item"
@@ -40,17 +39,11 @@ func (c *SettleLocks) Run(ctx context.Context, cli *kong.Context) error {
 		}
 		orders.Abort = append(orders.Abort, uint64(id))
 	}
-	if err := c.load(); err != nil {
-		return err
-	}
-	s, err := c.survey(ctx, cli.Stdout)
-	if err == nil {
-		err = s.checkComplete()
-	}
+	nodes, err := c.findNodes(ctx, cli.Stdout)
 	if err != nil {
 		return err
 	}
-	left, err := c.settle(ctx, s.those(func(a *wire.DiskTrusted) bool { return !a.Elected && !a.AskAgain }), orders)
+	left, err := c.settle(ctx, nodes, orders)
 	if err != nil {
 		return err
 	}
@@ -96,20 +89,11 @@ func (c *SettleLocks) settle(ctx context.Context, nodes []string, orders *wire.L
 
 // tell returns all the nodes' locks, by transaction.
 func (c *SettleLocks) tell(ctx context.Context, nodes []string, orders *wire.LockOrders) ([]*wire.OrphanedLock, error) {
-	byNode := make([][]*wire.OrphanedLock, len(nodes))
-	var asking errgroup.Group
-	for i, address := range nodes {
-		asking.Go(func() error {
-			answer, err := callDirect(ctx, &c.Direct, address, wire.OperatorClient.SettleLocks, orders)
-			if err != nil {
-				return fmt.Errorf("%s: %w", address, err)
-			}
-			byNode[i] = answer.Locks
-			return nil
-		})
+	answers, err := callEach(ctx, &c.Direct, nodes, wire.OperatorClient.SettleLocks, orders)
+	var locks []*wire.OrphanedLock
+	for _, answer := range answers {
+		locks = append(locks, answer.GetLocks()...)
 	}
-	err := asking.Wait()
-	locks := slices.Concat(byNode...)
 	slices.SortStableFunc(locks, func(a, b *wire.OrphanedLock) int { return cmp.Compare(a.Attempt, b.Attempt) })
 	return locks, err
 }

@@ -23,7 +23,7 @@ func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err er
 
 // Status shows the cluster.
 type Status struct {
-	Check  bool `help:"Fail unless every partition, control process and router is healthy, no backup or restore is held up, and no partition depends on one zone of three or more, now and 3 s later, as before the next step of a rolling restart."`
+	Check  bool `help:"Fail unless every partition, control process and router is healthy, no item is disputed, no comparison of replicas is owed, no backup or restore is held up, and no partition depends on one zone of three or more, now and 3 s later, as before the next step of a rolling restart."`
 	Access `embed:""`
 }
 
@@ -56,6 +56,12 @@ func faults(s inspect.Cluster) (faults []string) {
 	}
 	if s.PartitionsInOneZone > 0 {
 		faults = append(faults, fmt.Sprintf("%d partitions have a majority of their replicas in one zone", s.PartitionsInOneZone))
+	}
+	if s.DisputedPartitions > 0 {
+		faults = append(faults, fmt.Sprintf("%d partitions have items whose replicas differed", s.DisputedPartitions))
+	}
+	if s.UncomparedPartitions > 0 {
+		faults = append(faults, fmt.Sprintf("%d partitions have yet to compare their replicas", s.UncomparedPartitions))
 	}
 	if n := len(s.BackupsHeldUp); n > 0 {
 		faults = append(faults, fmt.Sprintf("%d backups or restores are held up", n))
@@ -97,6 +103,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	}
 	if s.ExpiryLateSeconds > 0 {
 		p.line("Expiry:      %d s late, since the clocks may be ahead; if they are right, run \"heatsink trust-clocks\"", s.ExpiryLateSeconds)
+	}
+	if len(s.DisputedTables) > 0 {
+		p.line("Disputed:    items of %s are refused until you choose a copy: see \"heatsink disputes --help\"", strings.Join(s.DisputedTables, ", "))
 	}
 	for _, what := range s.Waiting {
 		p.line("Waiting:     %s", what)

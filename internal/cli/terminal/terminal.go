@@ -42,6 +42,8 @@ type Commands struct {
 	TrustDisks  TrustDisks  `cmd:"" help:"Vouch that no disk is an old copy, so that nothing waits for a process that is down."`
 	Salvage     Salvage     `cmd:"" help:"Rebuild partitions that have lost two disks from the third."`
 	SettleLocks SettleLocks `cmd:"" help:"List or decide the transactions whose outcome was lost with a partition."`
+	Compare     Compare     `cmd:"" help:"Compare the replicas of every partition now."`
+	Disputes    Disputes    `cmd:"" help:"Save the items whose replicas differed, and choose a copy of each."`
 	Upgrade     Upgrade     `cmd:"" help:"Show which release each process runs, and finish an upgrade."`
 	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`
 	Backups     Backups     `cmd:"" help:"List backups, and what holds up one that is being made or restored."`

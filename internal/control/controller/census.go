@@ -21,6 +21,9 @@ type Census struct {
 	health          health
 	inOneZone       uint32
 	down            map[string]uint32 // leaderless partitions, by table
+
+	uncompared, disputed uint32 // partitions
+	disputedTables       []string
 }
 
 // NewCensus begins one, of the tables that there are now.
@@ -46,6 +49,12 @@ func (c *Census) add(now time.Duration, t *table) {
 		if c.controller.nodes.majorityInOneZone(p.route.Desc) {
 			c.inOneZone++
 		}
+		if p.uncompared && t.takesRequests() {
+			c.uncompared++
+		}
+		if p.hasDisputes && t.takesRequests() {
+			c.disputed, c.disputedTables = c.disputed+1, append(c.disputedTables, t.Table.Name)
+		}
 	}
 	h := c.controller.health(now, t)
 	c.health.all += h.all
@@ -67,6 +76,9 @@ func (c *Census) Status(now time.Duration) *wire.ClusterStatus {
 	if status.Zones = s.nodes.zones(); status.Zones >= zonesForSafety {
 		status.PartitionsInOneZone = c.inOneZone
 	}
+	status.UncomparedPartitions, status.DisputedPartitions = c.uncompared, c.disputed
+	disputed := slices.Compact(slices.Sorted(slices.Values(c.disputedTables)))
+	status.DisputedTables = disputed[:min(len(disputed), statusTop)]
 	sum := s.processes.rates(now)
 	for name, partitions := range c.down {
 		sum.Leaderless(name, partitions)

@@ -134,11 +134,15 @@ func (w *world) opinions(t *table, hash uint64) (text string) {
 	return text
 }
 
-// untidy returns "" if no node holds a replica that its group has done with.
+// untidy returns "" if no node holds a replica that its group has done with, and no comparison is owed.
 func (w *world) untidy() string {
 	wanted, held := 0, 0
 	for _, t := range w.control.tables {
-		wanted += 3 * len(w.leaders(t))
+		for _, status := range w.leaders(t) {
+			if wanted += 3; status.Uncompared {
+				return describe(status.Route.Desc) + " has yet to compare its replicas"
+			}
+		}
 	}
 	for _, m := range w.machines {
 		for _, k := range m.process.workers {

@@ -90,6 +90,10 @@ func (p *process) countStats() {
 		p.w.counts["writes combined"] += int(s.Combined.Writes)
 		p.w.counts["locks settled by nodes"] += int(s.LocksSettled)
 		p.w.counts["units borrowed"] += int(s.Admission.Borrowed)
+		p.w.counts["partitions compared"] += int(s.Compared.Passes)
+		if s.Compared.Mismatches > 0 {
+			p.w.breach(Agrees, "%s found that the digests of %d stretches differed", p.self.Address, s.Compared.Mismatches)
+		}
 	}
 }
 

@@ -224,6 +224,9 @@ func (w *world) play() {
 		playGuilds(w)
 	}
 	w.meddle()
+	if comparesReplicas(w.history.Seed) {
+		(&comparisons{w: w}).play()
+	}
 	w.clients.start()
 	if among(w.history.Seed, firstAbsenceSeed) || among(w.history.Seed, firstUpheavalSeed) {
 		w.absence()

@@ -35,7 +35,9 @@ func defaultSeeds() uint64 {
 // The runs keep little and allocate much, so the collector would otherwise take a quarter of their time.
 func init() { debug.SetGCPercent(400) }
 
-func TestSeeds(t *testing.T) { runSeeds(t, *first, *seeds, "snapshots sent by followers") }
+func TestSeeds(t *testing.T) {
+	runSeeds(t, *first, *seeds, "snapshots sent by followers", "partitions compared")
+}
 
 func TestSeedsThatShareReads(t *testing.T) {
 	runSeeds(t, firstSharingSeed+*first, *seeds/4, "readers shared at routers", "readers shared at leaders")

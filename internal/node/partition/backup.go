@@ -27,12 +27,17 @@ type Snapshot struct {
 // ErrCutGone says that a partition has released a cut, or gone on to a later one.
 var ErrCutGone = errors.New("the partition is no longer at the backup's cut")
 
+var errDisputed = errors.New(`an item's replicas differed, and a backup can hold only one copy: choose it with "heatsink disputes"`)
+
 // TakeSnapshot freezes what has been committed to the engine. The views are of one moment, since only the caller writes this partition.
 // If there is a cut, the partition must have logged it, and have no lock left from before it.
 func TakeSnapshot(engine store.Engine, st *wire.PartitionState, hashes keyspace.Range, cut *wire.Cut) (*Snapshot, error) {
 	at := wire.Cuts(st.Cuts).In(cut.GetScope())
 	if cut != nil && (at.GetNumber() != cut.Number || at.GetStage() == wire.Cut_RELEASED) {
 		return nil, ErrCutGone
+	}
+	if HasDisputes(engine, st, hashes) {
+		return nil, errDisputed
 	}
 	view := func(prefix []byte) store.View { return engine.View([]store.Span{store.Hashes(prefix, hashes)}) }
 	s := &Snapshot{view: view(store.Items.Key(st.Desc.Table)), dedup: st.Dedup.CloneVT(), hashes: hashes, table: st.Desc.Table}

@@ -94,6 +94,9 @@ func Filed(st *wire.PartitionState, cmd *wire.Command) (records []Record) {
 	for _, it := range cmd.GetSweep().GetPass().GetDue() {
 		add(place(it.Place).hash(), recordsOfExpiry(st, it))
 	}
+	for _, it := range cmd.GetDispute().GetItems() {
+		add(place(it.Place).hash(), recordsOwed(st, it.Change))
+	}
 	for i := range records {
 		records[i].Sequence = st.Feed.Sequence - uint64(len(records)-1-i)
 	}

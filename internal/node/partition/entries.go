@@ -87,7 +87,12 @@ func applyEntries(w store.Writer, st *wire.PartitionState, cmd *wire.EntriesComm
 	table := st.Desc.Table
 	for _, g := range cmd.Groups {
 		for _, e := range g.Entries {
-			eachChange(g, e, func(key []byte, c *wire.Change) { replace(w, st, placeOf(table, g.Hash, key), c) })
+			eachChange(g, e, func(key []byte, c *wire.Change) {
+				at := placeOf(table, g.Hash, key)
+				if replace(w, st, at, c); st.Comparison.GetHadDisputes() { // the table's word ends a dispute over an entry
+					w.Delete(refiled(at, store.Disputes))
+				}
+			})
 			if at := locatorPlace(table, g, e.Item); len(e.Order) == 0 {
 				w.Delete(at)
 			} else if size := decodeRow(e.Row).size; len(e.OldOrder) > 0 || size != int(e.OldSize) {

@@ -23,6 +23,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	joinDedup(left, right)
 	joinDenials(left, right)
 	joinCuts(w, left, right)
+	joinComparisons(left, right)
 	if right.Transactions != nil {
 		raiseEpoch(left, right.Transactions.Epoch)
 		left.Transactions.SalvagedIn = max(left.Transactions.SalvagedIn, right.Transactions.SalvagedIn)

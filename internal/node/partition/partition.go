@@ -22,6 +22,7 @@
 //	Locators  table hash key item      → size, order             (entries.go)
 //	Transactions  table hash kind … → a lock or a commitment     (locks.go)
 //	Indexes   table index hash key     → size, projected item    (indexes.go)
+//	Disputes  table hash key           → each replica's copy     (dispute.go)
 //	Requests  table volume hash name   → digest, units, result   (dedup.go)
 //	Requests  table volume hash date   → throttled retries       (denials.go)
 //	Undo      table scope hash kind …  → an old row, for a backup (undo.go)
@@ -37,6 +38,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // An Outcome is the answer to a read or a write, and its price.
@@ -47,6 +49,7 @@ type Outcome struct {
 	Replayed  bool         // the request ID was known, so nothing happened; Units is what it cost the first time
 	Refusal   wire.Refusal // if not zero, a bar or an index has stopped it: no effect and no Body
 	Index     string       // the name of that index
+	Disputed  bool         // or it has met a disputed item
 	Underpaid bool         // no effect and no Body; it costs at least Units
 	NoRoom    bool         // no effect and no Body; see Basis.DisksFull
 	Waits     bool         // no effect and no Body: it is to be evaluated again once its item has no lock, CutAwaited is nil, and no lock of its key Straddles a cut
@@ -66,6 +69,9 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 		return false
 	}
 	st.ClockMs, st.Level = max(st.ClockMs, cmd.ClockMs), max(st.Level, cmd.Level)
+	if st.Comparison == nil && level.Level(cmd.Level) >= level.Comparisons {
+		st.Comparison = comparisonOf(st)
+	}
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_Write:
 		catchUp(w, st)
@@ -86,6 +92,11 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 		moveToCut(w, st, kind.Cut)
 	case *wire.Command_Load:
 		return applyLoad(w, st, kind.Load)
+	case *wire.Command_Compare:
+		return applyCompare(st, kind.Compare)
+	case *wire.Command_Dispute:
+		catchUp(w, st)
+		return applyDispute(w, st, kind.Dispute)
 	case *wire.Command_Pledge:
 		if kind.Pledge.Generation != st.Desc.Generation { // a merge may have brought another's
 			return false
@@ -112,7 +123,7 @@ func catchUp(w store.Writer, st *wire.PartitionState) {
 }
 
 // Spans returns, in order, where all the data of the partition lies.
-// They depend only on its table, its range, and whether it has had transactions, cuts and each kind of index. A later state never has fewer.
+// They depend only on its table, its range, and whether it has had transactions, cuts, disputes and each kind of index. A later state never has fewer.
 func Spans(st *wire.PartitionState) []store.Span {
 	spans := []store.Span{familySpan(store.Items, st.Desc), familySpan(store.Expiries, st.Desc)}
 	if st.Feed != nil {
@@ -126,6 +137,9 @@ func Spans(st *wire.PartitionState) []store.Span {
 	}
 	for i := range st.Settings.GetIndexed().GetIndexes() {
 		spans = append(spans, indexSpan(st.Desc, uint32(i)))
+	}
+	if st.Comparison.GetHadDisputes() {
+		spans = append(spans, familySpan(store.Disputes, st.Desc))
 	}
 	for volume := range uint32(volumes) {
 		spans = append(spans, volumeSpan(st.Desc, volume))
@@ -197,6 +211,9 @@ func (r row) encode() []byte {
 }
 
 func decodeRow(value []byte) row {
+	if isDisputed(value) {
+		return row{}
+	}
 	size, n := binary.Uvarint(value)
 	return row{value[n:], int(size)}
 }

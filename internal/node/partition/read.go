@@ -17,6 +17,9 @@ const visitEffort = 30
 
 // Get answers a GET, given the row that is stored at its Place.
 func Get(stored []byte) Outcome {
+	if isDisputed(stored) {
+		return disputed
+	}
 	var result wire.ReadResult
 	if found := decodeRow(stored); found.exists() {
 		result.Items, result.Bytes = [][]byte{found.item}, uint32(found.size)
@@ -40,6 +43,8 @@ func ReadRange(r store.Engine, desc *wire.Descriptor, req *wire.Request, walk *c
 	result := p.read(r, desc, req)
 	if p.effortLeft < 0 {
 		return Outcome{}, false
+	} else if p.disputed {
+		return disputed, true
 	}
 	isWhole := req.PageStep == wire.PageStep_FIRST_READ && (result.Stop == wire.ReadResult_END || result.Stop == wire.ReadResult_FULL)
 	result.PageBytes, result.Unpaid = uint32(limits.Bytes), !isWhole || item.ReadUnits(int(result.Bytes)) > limits.SmallUnits
@@ -80,6 +85,7 @@ type page struct {
 	source      source
 	walk        *cached.Walk
 	result      wire.ReadResult
+	disputed    bool // it has come to such an item, and so has no result
 }
 
 // before says whether to stop before an item of this size. A page's first item is always read, and admission refuses it if it is too large.
@@ -99,6 +105,9 @@ func (p *page) fill(span store.Span, reverse bool) {
 	}
 	var last []byte
 	visit := func(key, value []byte) bool {
+		if p.disputed = isDisputed(value); p.disputed {
+			return false
+		}
 		next, effort := p.source.row(key, value)
 		if p.effortLeft -= effort; p.effortLeft < 0 {
 			return false

@@ -90,7 +90,7 @@ func (b *Basis) evaluateUnlocked(disk store.Reader, req *wire.Request, stored []
 	e := Evaluation{Outcome: Get(stored), Effort: lookupEffort + len(stored)/bytesPerEffort}
 	if e.Units *= wire.TransactionPrice; e.Units > paid {
 		e.Body, e.Underpaid = nil, true
-	} else {
+	} else if !e.Disputed {
 		e.Command = b.inert(req)
 	}
 	return e

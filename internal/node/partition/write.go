@@ -90,6 +90,9 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
 	}
+	if isDisputed(stored) {
+		return Evaluation{Outcome: disputed, Effort: lookupEffort}
+	}
 	// A write costs the largest of its request, its item before and its item after, whatever its result. The entries that it changes cost more.
 	old := decodeRow(stored)
 	units := priceFactor(req) * item.WriteUnits(old.size)

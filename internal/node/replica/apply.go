@@ -33,6 +33,10 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 			if !took {
 				partition.Skipped(r.state, cmd)
 			}
+			if took && partition.NamesStretch(cmd.GetCompare()) && e.GetTerm() == r.term {
+				r.saveState(r.host.Batch())
+				r.owner.Compare(cmd)
+			}
 			if own {
 				r.owner.Applied(cmd, took)
 			}

@@ -42,6 +42,8 @@ type Owner interface {
 	// Applied tells a leader what became of a command that it proposed in this term.
 	// If took is false the command had no effect.
 	Applied(cmd *wire.Command, took bool)
+	// Compare says that the replica has just applied a command that names a stretch. The host's batch may be ended.
+	Compare(cmd *wire.Command)
 	// Divided hands over the states of the partitions that have just split off.
 	Divided(cmd *wire.SplitCommand, pieces []*wire.PartitionState)
 	// Confirmed says that reads of this round and earlier ones may be answered.

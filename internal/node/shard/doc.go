@@ -33,6 +33,8 @@
 //	merger         one group's part in a merge       group_merge.go
 //	feeding        a leader's changes for indexes    index_feeding.go
 //	entries        an index's leader takes them      index_entries.go
+//	comparer       a leader compares its replicas    compare_leader.go
+//	readings       each replica's part in that       compare_reading.go
 //	collector      tombstones that can go            group_tombstones.go
 //
 // # Files

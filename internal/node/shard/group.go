@@ -104,6 +104,7 @@ func (g *group) flush() {
 		due = earliest(due, g.lead.writes.crowds.review(g.s.server))
 		due = earliest(due, g.lead.denials.review(g.lead))
 		due = earliest(due, g.lead.proofs.review(g.lead))
+		due = earliest(due, g.lead.comparer.review())
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))
 	g.s.reports.note(g.s.now, g)
@@ -266,6 +267,8 @@ func (g *group) Applied(cmd *wire.Command, took bool) {
 		g.lead.applied(cmd, took)
 	}
 }
+
+func (g *group) Compare(cmd *wire.Command) { g.s.readings.begin(g, cmd) }
 
 func (g *group) Confirmed(round uint64) {
 	if g.lead != nil {

@@ -63,6 +63,9 @@ type leadership struct {
 	feeding feeding // if the table has global indexes
 	entries entries // if it is one
 
+	comparer comparer
+	disputes disputes
+
 	sweep          sweep
 	maintenanceDue time.Duration
 	splitReason    string // of the split that last shaped the partition under this leader
@@ -83,7 +86,7 @@ type pendingRead struct {
 
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, inherited: horizon{at: g.s.now}}
-	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
+	l.writes.l, l.sweep.l, l.impatience.l, l.room.l, l.comparer.l = l, l, l, l, l
 	l.feeding.l, l.entries.l, l.locks.l, l.settler.l, l.cutter.l = l, l, l, l, l
 	return l
 }
@@ -129,6 +132,7 @@ func (l *leadership) command(cmd *wire.Command, done func(took bool)) bool {
 	if !l.g.replica.AsLeader().Propose(l.s.now, cmd) {
 		return false
 	}
+	l.comparer.proposed(cmd)
 	l.await(cmd.Proposal, done)
 	return true
 }
@@ -162,6 +166,7 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 	invariant.Hold(len(l.proposed) == 0 || l.proposed[0].id >= cmd.Proposal, "no proposal is passed over")
 	l.feeding.applied(cmd, took)
 	l.stamps.applied(cmd)
+	l.disputes.applied(cmd)
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
 		l.maintainAt(l.s.now)
@@ -172,6 +177,8 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 		l.sweep.applied(cmd.GetSweep(), took)
 	} else if cmd.GetEntries() != nil {
 		l.entries.applied(took)
+	} else if cmd.GetDispute() != nil { // a census is to follow, and the chosen copy may be due to expire
+		l.maintainAt(l.s.now + maintenanceDelay)
 	}
 	l.proofs.reached(0, cmd.Proposal)
 	for len(l.proposed) > 0 && l.proposed[0].id == cmd.Proposal { // a crowd may wait for it, or nobody
@@ -280,6 +287,7 @@ func (l *leadership) abandon() {
 	l.denials.dismiss(wire.AskAgain)
 	l.feeding.end()
 	l.entries.abandon()
+	l.comparer.stop()
 	for _, p := range l.proposed {
 		if p.call == nil {
 			p.done(false)

@@ -50,6 +50,7 @@ func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data 
 	if _, ingested := data.(*Ingestion); !ingested {
 		s.host.disk.Forget()
 	}
+	s.readings.spoil(g)
 	g.replica.ReceiveSnapshot(h, data)
 	g.flush()
 	if g.replica.EndSnapshot() {

@@ -59,6 +59,11 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	case *wire.PeerMessage_DelegationResult:
 		s.snapshots.hear(kind.DelegationResult)
 		return
+	case *wire.PeerMessage_Stretch:
+		if g := s.tables.group(m.Table, m.Partition); g.leads() {
+			g.lead.comparer.hear(m.From, kind.Stretch)
+		}
+		return
 	case *wire.PeerMessage_Holder:
 		s.hearOf(kind.Holder)
 		return

@@ -90,6 +90,7 @@ func (r *reports) forget(g *group) {
 func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	s.now = now
 	s.recordings.expire(now)
+	s.server.comparisons.findDue(s.server)
 	if report.Full {
 		s.reports.startOver(now, s.tables, report)
 	}
@@ -168,6 +169,7 @@ func (g *group) status() *wire.PartitionStatus {
 	if status.Leading {
 		status.CatchingUp = !g.replica.AsLeader().Established()
 		status.Feeds = g.lead.feeding.statuses()
+		status.Uncompared, status.Disputed = g.lead.comparer.owed(), g.lead.disputes.any(g)
 		admission := g.table.admission.Status(g.name.Partition)
 		status.Healthy, status.Load, status.WantsCredit = g.replica.AsLeader().Healthy(), float32(admission.Load), admission.WantsCredit
 		if status.SplitReason = admission.SplitReason; status.SplitReason == "" {

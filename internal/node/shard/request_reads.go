@@ -58,6 +58,10 @@ func (s *server) readUnlocked(g *group, c *call, place []byte) {
 }
 
 func (s *server) wasRead(c *call, r result) {
+	if r.outcome.Disputed {
+		refuseDisputed(s, c)
+		return
+	}
 	if c.req.Step.Is(wire.Step_READ) {
 		r.outcome.Units *= wire.TransactionPrice
 	}

@@ -40,6 +40,7 @@ type server struct {
 	unseen       unseenIDs
 	overdue      overdue
 	feeders      feeders
+	comparisons  comparisons
 	jobs         []*Job                    // to be handed out at the end of this Flush
 	runnable     []interface{ evaluate() } // queues and crowds, whose jobs are made then
 	recalls      int                       // jobs for calls that admission has yet to see
@@ -303,6 +304,8 @@ func (s *server) written(c *call, took bool, r result) {
 		} else if !g.lead.cutter.delays(c) {
 			g.lead.locks.block(c, g.lead.cutter.obstacle(c.req))
 		}
+	case r.outcome.Disputed:
+		refuseDisputed(s, c)
 	case r.outcome.Index != "":
 		s.stats.Refused[r.outcome.Refusal]++
 		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: r.outcome.Refusal, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds()), Index: r.outcome.Index}, 0)

@@ -372,6 +372,7 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 				it.queue.locking++
 			}
 			l.sweep.wrote(e.Command)
+			l.comparer.wrote(it.queue.place, e.Command)
 			l.proposed = append(l.proposed, proposal{id: commands[own-1].Proposal, call: c, outcome: e.Outcome})
 			if e.Command.Unlock {
 				l.locks.wake(string(it.queue.place))

@@ -121,6 +121,7 @@ type Stats struct {
 	Yields               uint64 // of replicas that stood in a newer partition's way
 	Splits, Merges       uint64 // led here
 	Admission            admission.Counters
+	Compared             ComparedStats
 }
 
 // A clock holds the time of the call in progress. All parts of a shard share one.
@@ -142,6 +143,7 @@ type Shard struct {
 	reports    reports
 	collector  collector
 	recordings recordings
+	readings   readings
 	stats      Stats // but for those that the parts keep
 }
 
@@ -277,7 +279,7 @@ func earliest(a, b time.Duration) time.Duration {
 // Stats returns the shard's figures. It costs the same however many replicas there are.
 func (s *Shard) Stats() Stats {
 	stats := s.stats
-	stats.RequestStats = s.server.stats
+	stats.RequestStats, stats.Compared = s.server.stats, s.server.comparisons.stats
 	stats.Leaderless, stats.Tombstones = len(s.reports.leaderless), s.collector.count
 	stats.Admission = s.server.gate.Counters()
 	return stats

@@ -29,6 +29,9 @@ func (t *stamps) applied(cmd *wire.Command) {
 			t.counts[hash%stampStripes]++
 		}
 	}
+	for _, it := range cmd.GetDispute().GetItems() {
+		t.counts[partition.HashAt(it.Place)%stampStripes]++
+	}
 }
 
 // of returns the stamp of an item that is about to be read. No other leader, and no other shape of the partition, gives the same.

@@ -58,6 +58,10 @@ type Cluster struct {
 	ExpiryLateSeconds   uint64 // until an operator vouches for the clocks
 	PartitionsAstray    uint32 // on their way to their cells
 
+	UncomparedPartitions uint32   // that owe a comparison of their replicas
+	DisputedPartitions   uint32   // with items on which those differed
+	DisputedTables       []string // twenty of their tables
+
 	Traffic                          Traffic // requests a second, just now
 	UnavailableTables, RefusedTables uint32
 
@@ -106,6 +110,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		ExpiryLateSeconds: s.ExpiryLateSeconds,
 		Zones:             s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
 	}
+	cluster.UncomparedPartitions, cluster.DisputedPartitions, cluster.DisputedTables = s.UncomparedPartitions, s.DisputedPartitions, append([]string{}, s.DisputedTables...)
 	cluster.Announcements, cluster.Lagging = []Announcement{}, []Lag{}
 	for _, lag := range s.Lagging {
 		cluster.Lagging = append(cluster.Lagging, showLag(lag))

@@ -3431,7 +3431,10 @@ type ClusterStatus struct {
 	Zones                uint32                 `protobuf:"varint,94,opt,name=zones,proto3" json:"zones,omitempty"`                                                            // that nodes name
 	PartitionsInOneZone  uint32                 `protobuf:"varint,95,opt,name=partitions_in_one_zone,json=partitionsInOneZone,proto3" json:"partitions_in_one_zone,omitempty"` // with a majority there, though there are zones enough
 	BackupsHeldUp        []string               `protobuf:"bytes,96,rep,name=backups_held_up,json=backupsHeldUp,proto3" json:"backups_held_up,omitempty"`                      // for each job on a backup that is failing: which it is, and why
-	Announcements        []*Announcement        `protobuf:"bytes,140,rep,name=announcements,proto3" json:"announcements,omitempty"`                                            // some of them, the earliest first
+	UncomparedPartitions uint32                 `protobuf:"varint,770,opt,name=uncompared_partitions,json=uncomparedPartitions,proto3" json:"uncompared_partitions,omitempty"` // as in PartitionStatus
+	DisputedPartitions   uint32                 `protobuf:"varint,771,opt,name=disputed_partitions,json=disputedPartitions,proto3" json:"disputed_partitions,omitempty"`
+	DisputedTables       []string               `protobuf:"bytes,772,rep,name=disputed_tables,json=disputedTables,proto3" json:"disputed_tables,omitempty"` // some of those that they are of
+	Announcements        []*Announcement        `protobuf:"bytes,140,rep,name=announcements,proto3" json:"announcements,omitempty"`                         // some of them, the earliest first
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -3616,6 +3619,27 @@ func (x *ClusterStatus) GetPartitionsInOneZone() uint32 {
 func (x *ClusterStatus) GetBackupsHeldUp() []string {
 	if x != nil {
 		return x.BackupsHeldUp
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUncomparedPartitions() uint32 {
+	if x != nil {
+		return x.UncomparedPartitions
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDisputedPartitions() uint32 {
+	if x != nil {
+		return x.DisputedPartitions
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDisputedTables() []string {
+	if x != nil {
+		return x.DisputedTables
 	}
 	return nil
 }
@@ -4481,7 +4505,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xa4\a\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xb6\b\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -4507,7 +4531,10 @@ const file_control_proto_rawDesc = "" +
 	"\x13expiry_late_seconds\x18P \x01(\x04R\x11expiryLateSeconds\x12\x14\n" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
-	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x12@\n" +
+	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x124\n" +
+	"\x15uncompared_partitions\x18\x82\x06 \x01(\rR\x14uncomparedPartitions\x120\n" +
+	"\x13disputed_partitions\x18\x83\x06 \x01(\rR\x12disputedPartitions\x12(\n" +
+	"\x0fdisputed_tables\x18\x84\x06 \x03(\tR\x0edisputedTables\x12@\n" +
 	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xc0\x03\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +

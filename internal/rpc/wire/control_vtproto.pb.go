@@ -1045,6 +1045,8 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.ExpiryLateSeconds = m.ExpiryLateSeconds
 	r.Zones = m.Zones
 	r.PartitionsInOneZone = m.PartitionsInOneZone
+	r.UncomparedPartitions = m.UncomparedPartitions
+	r.DisputedPartitions = m.DisputedPartitions
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1080,6 +1082,11 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.BackupsHeldUp = tmpContainer
+	}
+	if rhs := m.DisputedTables; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DisputedTables = tmpContainer
 	}
 	if rhs := m.Announcements; rhs != nil {
 		tmpContainer := make([]*Announcement, len(rhs))
@@ -2979,6 +2986,21 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if this.UncomparedPartitions != that.UncomparedPartitions {
+		return false
+	}
+	if this.DisputedPartitions != that.DisputedPartitions {
+		return false
+	}
+	if len(this.DisputedTables) != len(that.DisputedTables) {
+		return false
+	}
+	for i, vx := range this.DisputedTables {
+		vy := that.DisputedTables[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6281,6 +6303,31 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DisputedTables) > 0 {
+		for iNdEx := len(m.DisputedTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DisputedTables[iNdEx])
+			copy(dAtA[i:], m.DisputedTables[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DisputedTables[iNdEx])))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if m.DisputedPartitions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisputedPartitions))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.UncomparedPartitions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncomparedPartitions))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Lagging) > 0 {
 		for iNdEx := len(m.Lagging) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Lagging[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8248,6 +8295,18 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if len(m.Lagging) > 0 {
 		for _, e := range m.Lagging {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UncomparedPartitions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncomparedPartitions))
+	}
+	if m.DisputedPartitions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisputedPartitions))
+	}
+	if len(m.DisputedTables) > 0 {
+		for _, s := range m.DisputedTables {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -16902,6 +16961,76 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Lagging[len(m.Lagging)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncomparedPartitions", wireType)
+			}
+			m.UncomparedPartitions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncomparedPartitions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 771:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisputedPartitions", wireType)
+			}
+			m.DisputedPartitions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisputedPartitions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 772:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisputedTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DisputedTables = append(m.DisputedTables, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

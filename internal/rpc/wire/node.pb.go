@@ -618,6 +618,7 @@ type PeerMessage struct {
 	//	*PeerMessage_FeedReceipt
 	//	*PeerMessage_Delegation
 	//	*PeerMessage_DelegationResult
+	//	*PeerMessage_Stretch
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	Detour        *Detour            `protobuf:"bytes,70,opt,name=detour,proto3" json:"detour,omitempty"`
@@ -825,6 +826,15 @@ func (x *PeerMessage) GetDelegationResult() *DelegationResult {
 	return nil
 }
 
+func (x *PeerMessage) GetStretch() *Stretch {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Stretch); ok {
+			return x.Stretch
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
@@ -903,6 +913,10 @@ type PeerMessage_DelegationResult struct {
 	DelegationResult *DelegationResult `protobuf:"bytes,381,opt,name=delegation_result,json=delegationResult,proto3,oneof"`
 }
 
+type PeerMessage_Stretch struct {
+	Stretch *Stretch `protobuf:"bytes,770,opt,name=stretch,proto3,oneof"` // to a leader
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
@@ -932,6 +946,8 @@ func (*PeerMessage_FeedReceipt) isPeerMessage_Kind() {}
 func (*PeerMessage_Delegation) isPeerMessage_Kind() {}
 
 func (*PeerMessage_DelegationResult) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Stretch) isPeerMessage_Kind() {}
 
 // A Detour names the two ends of a message that a third node passes on, because they may not reach each other.
 type Detour struct {
@@ -3058,6 +3074,8 @@ type PartitionStatus struct {
 	CatchingUp      bool                   `protobuf:"varint,100,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`      // it leads, but has yet to apply all that its predecessors committed
 	Deleted         bool                   `protobuf:"varint,101,opt,name=deleted,proto3" json:"deleted,omitempty"`                              // it has logged its table's deletion, and so applies no later settings
 	Cuts            []*Cut                 `protobuf:"bytes,610,rep,name=cuts,proto3" json:"cuts,omitempty"`                                     // as in PartitionState
+	Uncompared      bool                   `protobuf:"varint,770,opt,name=uncompared,proto3" json:"uncompared,omitempty"`                        // a comparison of its replicas is owed
+	Disputed        bool                   `protobuf:"varint,771,opt,name=disputed,proto3" json:"disputed,omitempty"`                            // it has an item on which they differed
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3209,6 +3227,20 @@ func (x *PartitionStatus) GetCuts() []*Cut {
 		return x.Cuts
 	}
 	return nil
+}
+
+func (x *PartitionStatus) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
+	}
+	return false
+}
+
+func (x *PartitionStatus) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 // A NodeReport goes to control about once a second. Unless it is full, it names
@@ -3922,7 +3954,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\tcut.proto\x1a\n" +
+	"node.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\x10comparison.proto\x1a\tcut.proto\x1a\n" +
 	"feed.proto\x1a\rheatmap.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\x0fpartition.proto\x1a\rreplica.proto\x1a\rrequest.proto\x1a\x10settlement.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
@@ -3967,7 +3999,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xab\b\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xde\b\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -3994,7 +4026,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"delegation\x18\xfc\x02 \x01(\v2\x17.heatsink.v1.DelegationH\x00R\n" +
 	"delegation\x12M\n" +
-	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x12\x19\n" +
+	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x121\n" +
+	"\astretch\x18\x82\x06 \x01(\v2\x14.heatsink.v1.StretchH\x00R\astretch\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStore\x12+\n" +
 	"\x06detour\x18F \x01(\v2\x13.heatsink.v1.DetourR\x06detourB\x06\n" +
 	"\x04kindJ\x04\b\x18\x10\x19\",\n" +
@@ -4194,7 +4227,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xd2\x04\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\x90\x05\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -4217,7 +4250,11 @@ const file_node_proto_rawDesc = "" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xd3\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cuts\x12\x1f\n" +
+	"\n" +
+	"uncompared\x18\x82\x06 \x01(\bR\n" +
+	"uncompared\x12\x1b\n" +
+	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputedJ\x04\b\x16\x10\x19\"\xd3\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x128\n" +
@@ -4381,18 +4418,19 @@ var file_node_proto_goTypes = []any{
 	(*Settlement)(nil),       // 47: heatsink.v1.Settlement
 	(*FeedBatch)(nil),        // 48: heatsink.v1.FeedBatch
 	(*FeedReceipt)(nil),      // 49: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 50: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 51: heatsink.v1.Directory
-	(*Levels)(nil),           // 52: heatsink.v1.Levels
-	(*Settings)(nil),         // 53: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 54: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 55: heatsink.v1.Cut
-	(*Reshaping)(nil),        // 56: heatsink.v1.Reshaping
-	(*HeatReport)(nil),       // 57: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 58: heatsink.v1.DateRange
-	(*Route)(nil),            // 59: heatsink.v1.Route
-	(*IndexCount)(nil),       // 60: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 61: heatsink.v1.FeedStatus
+	(*Stretch)(nil),          // 50: heatsink.v1.Stretch
+	(*PartitionState)(nil),   // 51: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 52: heatsink.v1.Directory
+	(*Levels)(nil),           // 53: heatsink.v1.Levels
+	(*Settings)(nil),         // 54: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 55: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 56: heatsink.v1.Cut
+	(*Reshaping)(nil),        // 57: heatsink.v1.Reshaping
+	(*HeatReport)(nil),       // 58: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 59: heatsink.v1.DateRange
+	(*Route)(nil),            // 60: heatsink.v1.Route
+	(*IndexCount)(nil),       // 61: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 62: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -4413,82 +4451,83 @@ var file_node_proto_depIdxs = []int32{
 	49, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
 	16, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
 	17, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	8,  // 18: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
-	45, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	46, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	46, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	45, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	2,  // 23: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	50, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	51, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	13, // 26: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 27: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	21, // 28: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	52, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	29, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	20, // 31: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	24, // 32: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	53, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	22, // 34: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	28, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	22, // 36: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	22, // 37: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	51, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	22, // 39: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	46, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	23, // 41: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	37, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	39, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
-	54, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	27, // 45: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	55, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
-	25, // 47: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
-	22, // 48: heatsink.v1.AdminOp.describe_log:type_name -> heatsink.v1.Empty
-	46, // 49: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	53, // 50: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	51, // 51: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	2,  // 52: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	53, // 53: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
-	26, // 54: heatsink.v1.Salvage.neighbours:type_name -> heatsink.v1.SalvageNeighbour
-	56, // 55: heatsink.v1.Salvage.lineage:type_name -> heatsink.v1.Reshaping
-	2,  // 56: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 57: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	32, // 58: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	57, // 59: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	31, // 60: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	53, // 61: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	51, // 62: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	30, // 63: heatsink.v1.AdminResult.log:type_name -> heatsink.v1.HeldLog
-	46, // 64: heatsink.v1.HeldLog.applied:type_name -> heatsink.v1.Descriptor
-	58, // 65: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	58, // 66: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	59, // 67: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	60, // 68: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	61, // 69: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	55, // 70: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	36, // 71: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	2,  // 72: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	52, // 73: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	32, // 74: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	32, // 75: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	40, // 76: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	46, // 77: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	41, // 78: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	37, // 79: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	39, // 80: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
-	21, // 81: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	35, // 82: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	36, // 83: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	42, // 84: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	1,  // 85: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	38, // 86: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
-	18, // 87: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	19, // 88: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	88, // [88:89] is the sub-list for method output_type
-	87, // [87:88] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	50, // 18: heatsink.v1.PeerMessage.stretch:type_name -> heatsink.v1.Stretch
+	8,  // 19: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
+	45, // 20: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	46, // 21: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	46, // 22: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	45, // 23: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	2,  // 24: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	51, // 25: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	52, // 26: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	13, // 27: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 28: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	21, // 29: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	53, // 30: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	29, // 31: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	20, // 32: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	24, // 33: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	54, // 34: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	22, // 35: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	28, // 36: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	22, // 37: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	22, // 38: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	52, // 39: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	22, // 40: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	46, // 41: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	23, // 42: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	37, // 43: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	39, // 44: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	55, // 45: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	27, // 46: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	56, // 47: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	25, // 48: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
+	22, // 49: heatsink.v1.AdminOp.describe_log:type_name -> heatsink.v1.Empty
+	46, // 50: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	54, // 51: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	52, // 52: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	2,  // 53: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
+	54, // 54: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
+	26, // 55: heatsink.v1.Salvage.neighbours:type_name -> heatsink.v1.SalvageNeighbour
+	57, // 56: heatsink.v1.Salvage.lineage:type_name -> heatsink.v1.Reshaping
+	2,  // 57: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 58: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	32, // 59: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	58, // 60: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	31, // 61: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	54, // 62: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	52, // 63: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	30, // 64: heatsink.v1.AdminResult.log:type_name -> heatsink.v1.HeldLog
+	46, // 65: heatsink.v1.HeldLog.applied:type_name -> heatsink.v1.Descriptor
+	59, // 66: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	59, // 67: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	60, // 68: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	61, // 69: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	62, // 70: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	56, // 71: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	36, // 72: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	2,  // 73: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	53, // 74: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	32, // 75: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	32, // 76: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	40, // 77: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	46, // 78: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	41, // 79: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	37, // 80: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	39, // 81: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	21, // 82: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	35, // 83: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	36, // 84: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	42, // 85: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 86: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	38, // 87: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	18, // 88: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	19, // 89: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	89, // [89:90] is the sub-list for method output_type
+	88, // [88:89] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -4497,6 +4536,7 @@ func file_node_proto_init() {
 		return
 	}
 	file_admission_proto_init()
+	file_comparison_proto_init()
 	file_cut_proto_init()
 	file_feed_proto_init()
 	file_heatmap_proto_init()
@@ -4522,6 +4562,7 @@ func file_node_proto_init() {
 		(*PeerMessage_FeedReceipt)(nil),
 		(*PeerMessage_Delegation)(nil),
 		(*PeerMessage_DelegationResult)(nil),
+		(*PeerMessage_Stretch)(nil),
 	}
 	file_node_proto_msgTypes[19].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),

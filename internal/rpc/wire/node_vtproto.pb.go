@@ -311,6 +311,15 @@ func (m *PeerMessage_DelegationResult) CloneVT() isPeerMessage_Kind {
 	return r
 }
 
+func (m *PeerMessage_Stretch) CloneVT() isPeerMessage_Kind {
+	if m == nil {
+		return (*PeerMessage_Stretch)(nil)
+	}
+	r := new(PeerMessage_Stretch)
+	r.Stretch = m.Stretch.CloneVT()
+	return r
+}
+
 func (m *Detour) CloneVT() *Detour {
 	if m == nil {
 		return (*Detour)(nil)
@@ -1076,6 +1085,8 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.NeedsControl = m.NeedsControl
 	r.CatchingUp = m.CatchingUp
 	r.Deleted = m.Deleted
+	r.Uncompared = m.Uncompared
+	r.Disputed = m.Disputed
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexCount, len(rhs))
 		for k, v := range rhs {
@@ -1959,6 +1970,31 @@ func (this *PeerMessage_SealOffer) EqualVT(thatIface isPeerMessage_Kind) bool {
 		}
 		if q == nil {
 			q = &SealOffer{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *PeerMessage_Stretch) EqualVT(thatIface isPeerMessage_Kind) bool {
+	that, ok := thatIface.(*PeerMessage_Stretch)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Stretch, that.Stretch; p != q {
+		if p == nil {
+			p = &Stretch{}
+		}
+		if q == nil {
+			q = &Stretch{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3405,6 +3441,12 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 			}
 		}
 	}
+	if this.Uncompared != that.Uncompared {
+		return false
+	}
+	if this.Disputed != that.Disputed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4658,6 +4700,27 @@ func (m *PeerMessage_SealOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x1a
 		i--
 		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *PeerMessage_Stretch) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerMessage_Stretch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Stretch != nil {
+		size, err := m.Stretch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
 	}
 	return len(dAtA) - i, nil
 }
@@ -6772,6 +6835,30 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disputed {
+		i--
+		if m.Disputed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Uncompared {
+		i--
+		if m.Uncompared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Cuts) > 0 {
 		for iNdEx := len(m.Cuts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Cuts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8077,6 +8164,18 @@ func (m *PeerMessage_SealOffer) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *PeerMessage_Stretch) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Stretch != nil {
+		l = m.Stretch.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Detour) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9009,6 +9108,12 @@ func (m *PartitionStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Uncompared {
+		n += 3
+	}
+	if m.Disputed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11022,6 +11127,47 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &PeerMessage_SealOffer{SealOffer: v}
+			}
+			iNdEx = postIndex
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stretch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*PeerMessage_Stretch); ok {
+				if err := oneof.Stretch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Stretch{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &PeerMessage_Stretch{Stretch: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -16031,6 +16177,46 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncompared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uncompared = bool(v != 0)
+		case 771:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disputed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -549,7 +549,7 @@ var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x0eoperator.proto\x12\vheatsink.v1\x1a\n" +
+	"\x0eoperator.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\n" +
 	"node.proto\"'\n" +
 	"\x05Trust\x12\x1e\n" +
 	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xfe\x02\n" +
@@ -595,12 +595,15 @@ const file_operator_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x06R\x04last\x12\x1a\n" +
 	"\bsurvivor\x18\x04 \x01(\tR\bsurvivor\x12\x1a\n" +
-	"\bobstacle\x18\x05 \x01(\tR\bobstacle2\x8f\x02\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle2\xe3\x03\n" +
 	"\bOperator\x129\n" +
 	"\tTrustDisk\x12\x12.heatsink.v1.Trust\x1a\x18.heatsink.v1.DiskTrusted\x12:\n" +
 	"\n" +
 	"AssessDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrusted\x12B\n" +
-	"\vSettleLocks\x12\x17.heatsink.v1.LockOrders\x1a\x1a.heatsink.v1.OrphanedLocks\x12H\n" +
+	"\vSettleLocks\x12\x17.heatsink.v1.LockOrders\x1a\x1a.heatsink.v1.OrphanedLocks\x12P\n" +
+	"\x0fCompareReplicas\x12\x1c.heatsink.v1.ComparisonOrder\x1a\x1f.heatsink.v1.ComparisonProgress\x12D\n" +
+	"\fListDisputes\x12\x1a.heatsink.v1.DisputedRange\x1a\x18.heatsink.v1.DisputePage\x12:\n" +
+	"\fChooseCopies\x12\x14.heatsink.v1.Choices\x1a\x14.heatsink.v1.Choices\x12H\n" +
 	"\rSalvageTables\x12\x1a.heatsink.v1.SalvageOrders\x1a\x1b.heatsink.v1.LostPartitionsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
@@ -617,34 +620,45 @@ func file_operator_proto_rawDescGZIP() []byte {
 
 var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_operator_proto_goTypes = []any{
-	(*Trust)(nil),          // 0: heatsink.v1.Trust
-	(*DiskTrusted)(nil),    // 1: heatsink.v1.DiskTrusted
-	(*LockOrders)(nil),     // 2: heatsink.v1.LockOrders
-	(*OrphanedLocks)(nil),  // 3: heatsink.v1.OrphanedLocks
-	(*OrphanedLock)(nil),   // 4: heatsink.v1.OrphanedLock
-	(*SalvageOrders)(nil),  // 5: heatsink.v1.SalvageOrders
-	(*LostPartitions)(nil), // 6: heatsink.v1.LostPartitions
-	(*LostPartition)(nil),  // 7: heatsink.v1.LostPartition
-	nil,                    // 8: heatsink.v1.LostPartitions.RoutersEntry
-	(*Empty)(nil),          // 9: heatsink.v1.Empty
+	(*Trust)(nil),              // 0: heatsink.v1.Trust
+	(*DiskTrusted)(nil),        // 1: heatsink.v1.DiskTrusted
+	(*LockOrders)(nil),         // 2: heatsink.v1.LockOrders
+	(*OrphanedLocks)(nil),      // 3: heatsink.v1.OrphanedLocks
+	(*OrphanedLock)(nil),       // 4: heatsink.v1.OrphanedLock
+	(*SalvageOrders)(nil),      // 5: heatsink.v1.SalvageOrders
+	(*LostPartitions)(nil),     // 6: heatsink.v1.LostPartitions
+	(*LostPartition)(nil),      // 7: heatsink.v1.LostPartition
+	nil,                        // 8: heatsink.v1.LostPartitions.RoutersEntry
+	(*Empty)(nil),              // 9: heatsink.v1.Empty
+	(*ComparisonOrder)(nil),    // 10: heatsink.v1.ComparisonOrder
+	(*DisputedRange)(nil),      // 11: heatsink.v1.DisputedRange
+	(*Choices)(nil),            // 12: heatsink.v1.Choices
+	(*ComparisonProgress)(nil), // 13: heatsink.v1.ComparisonProgress
+	(*DisputePage)(nil),        // 14: heatsink.v1.DisputePage
 }
 var file_operator_proto_depIdxs = []int32{
-	4, // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
-	7, // 1: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
-	8, // 2: heatsink.v1.LostPartitions.routers:type_name -> heatsink.v1.LostPartitions.RoutersEntry
-	0, // 3: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
-	9, // 4: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
-	2, // 5: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
-	5, // 6: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
-	1, // 7: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
-	1, // 8: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
-	3, // 9: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
-	6, // 10: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4,  // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
+	7,  // 1: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
+	8,  // 2: heatsink.v1.LostPartitions.routers:type_name -> heatsink.v1.LostPartitions.RoutersEntry
+	0,  // 3: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
+	9,  // 4: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
+	2,  // 5: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
+	10, // 6: heatsink.v1.Operator.CompareReplicas:input_type -> heatsink.v1.ComparisonOrder
+	11, // 7: heatsink.v1.Operator.ListDisputes:input_type -> heatsink.v1.DisputedRange
+	12, // 8: heatsink.v1.Operator.ChooseCopies:input_type -> heatsink.v1.Choices
+	5,  // 9: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
+	1,  // 10: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
+	1,  // 11: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
+	3,  // 12: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
+	13, // 13: heatsink.v1.Operator.CompareReplicas:output_type -> heatsink.v1.ComparisonProgress
+	14, // 14: heatsink.v1.Operator.ListDisputes:output_type -> heatsink.v1.DisputePage
+	12, // 15: heatsink.v1.Operator.ChooseCopies:output_type -> heatsink.v1.Choices
+	6,  // 16: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -652,6 +666,7 @@ func file_operator_proto_init() {
 	if File_operator_proto != nil {
 		return
 	}
+	file_comparison_proto_init()
 	file_node_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

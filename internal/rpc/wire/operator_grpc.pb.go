@@ -21,10 +21,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Operator_TrustDisk_FullMethodName     = "/heatsink.v1.Operator/TrustDisk"
-	Operator_AssessDisk_FullMethodName    = "/heatsink.v1.Operator/AssessDisk"
-	Operator_SettleLocks_FullMethodName   = "/heatsink.v1.Operator/SettleLocks"
-	Operator_SalvageTables_FullMethodName = "/heatsink.v1.Operator/SalvageTables"
+	Operator_TrustDisk_FullMethodName       = "/heatsink.v1.Operator/TrustDisk"
+	Operator_AssessDisk_FullMethodName      = "/heatsink.v1.Operator/AssessDisk"
+	Operator_SettleLocks_FullMethodName     = "/heatsink.v1.Operator/SettleLocks"
+	Operator_CompareReplicas_FullMethodName = "/heatsink.v1.Operator/CompareReplicas"
+	Operator_ListDisputes_FullMethodName    = "/heatsink.v1.Operator/ListDisputes"
+	Operator_ChooseCopies_FullMethodName    = "/heatsink.v1.Operator/ChooseCopies"
+	Operator_SalvageTables_FullMethodName   = "/heatsink.v1.Operator/SalvageTables"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -37,6 +40,11 @@ type OperatorClient interface {
 	AssessDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DiskTrusted, error)
 	// SettleLocks begins to free the orphaned locks of some attempts, in the partitions that a node leads. It lists all that are still there.
 	SettleLocks(ctx context.Context, in *LockOrders, opts ...grpc.CallOption) (*OrphanedLocks, error)
+	// CompareReplicas begins a pass in the partitions that a node leads, unless they have had that order.
+	CompareReplicas(ctx context.Context, in *ComparisonOrder, opts ...grpc.CallOption) (*ComparisonProgress, error)
+	ListDisputes(ctx context.Context, in *DisputedRange, opts ...grpc.CallOption) (*DisputePage, error)
+	// ChooseCopies begins to end disputes, in the partitions that a node leads. It returns those that any of its replicas still has.
+	ChooseCopies(ctx context.Context, in *Choices, opts ...grpc.CallOption) (*Choices, error)
 	// SalvageTables, on the elected control process, begins to rebuild tables' partitions from their last replicas. It lists all that are still lost.
 	SalvageTables(ctx context.Context, in *SalvageOrders, opts ...grpc.CallOption) (*LostPartitions, error)
 }
@@ -79,6 +87,36 @@ func (c *operatorClient) SettleLocks(ctx context.Context, in *LockOrders, opts .
 	return out, nil
 }
 
+func (c *operatorClient) CompareReplicas(ctx context.Context, in *ComparisonOrder, opts ...grpc.CallOption) (*ComparisonProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ComparisonProgress)
+	err := c.cc.Invoke(ctx, Operator_CompareReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) ListDisputes(ctx context.Context, in *DisputedRange, opts ...grpc.CallOption) (*DisputePage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DisputePage)
+	err := c.cc.Invoke(ctx, Operator_ListDisputes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) ChooseCopies(ctx context.Context, in *Choices, opts ...grpc.CallOption) (*Choices, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Choices)
+	err := c.cc.Invoke(ctx, Operator_ChooseCopies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operatorClient) SalvageTables(ctx context.Context, in *SalvageOrders, opts ...grpc.CallOption) (*LostPartitions, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LostPartitions)
@@ -99,6 +137,11 @@ type OperatorServer interface {
 	AssessDisk(context.Context, *Empty) (*DiskTrusted, error)
 	// SettleLocks begins to free the orphaned locks of some attempts, in the partitions that a node leads. It lists all that are still there.
 	SettleLocks(context.Context, *LockOrders) (*OrphanedLocks, error)
+	// CompareReplicas begins a pass in the partitions that a node leads, unless they have had that order.
+	CompareReplicas(context.Context, *ComparisonOrder) (*ComparisonProgress, error)
+	ListDisputes(context.Context, *DisputedRange) (*DisputePage, error)
+	// ChooseCopies begins to end disputes, in the partitions that a node leads. It returns those that any of its replicas still has.
+	ChooseCopies(context.Context, *Choices) (*Choices, error)
 	// SalvageTables, on the elected control process, begins to rebuild tables' partitions from their last replicas. It lists all that are still lost.
 	SalvageTables(context.Context, *SalvageOrders) (*LostPartitions, error)
 	mustEmbedUnimplementedOperatorServer()
@@ -119,6 +162,15 @@ func (UnimplementedOperatorServer) AssessDisk(context.Context, *Empty) (*DiskTru
 }
 func (UnimplementedOperatorServer) SettleLocks(context.Context, *LockOrders) (*OrphanedLocks, error) {
 	return nil, status.Error(codes.Unimplemented, "method SettleLocks not implemented")
+}
+func (UnimplementedOperatorServer) CompareReplicas(context.Context, *ComparisonOrder) (*ComparisonProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompareReplicas not implemented")
+}
+func (UnimplementedOperatorServer) ListDisputes(context.Context, *DisputedRange) (*DisputePage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDisputes not implemented")
+}
+func (UnimplementedOperatorServer) ChooseCopies(context.Context, *Choices) (*Choices, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChooseCopies not implemented")
 }
 func (UnimplementedOperatorServer) SalvageTables(context.Context, *SalvageOrders) (*LostPartitions, error) {
 	return nil, status.Error(codes.Unimplemented, "method SalvageTables not implemented")
@@ -198,6 +250,60 @@ func _Operator_SettleLocks_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_CompareReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ComparisonOrder)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).CompareReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_CompareReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).CompareReplicas(ctx, req.(*ComparisonOrder))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_ListDisputes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DisputedRange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ListDisputes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ListDisputes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ListDisputes(ctx, req.(*DisputedRange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_ChooseCopies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Choices)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ChooseCopies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ChooseCopies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ChooseCopies(ctx, req.(*Choices))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Operator_SalvageTables_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SalvageOrders)
 	if err := dec(in); err != nil {
@@ -234,6 +340,18 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SettleLocks",
 			Handler:    _Operator_SettleLocks_Handler,
+		},
+		{
+			MethodName: "CompareReplicas",
+			Handler:    _Operator_CompareReplicas_Handler,
+		},
+		{
+			MethodName: "ListDisputes",
+			Handler:    _Operator_ListDisputes_Handler,
+		},
+		{
+			MethodName: "ChooseCopies",
+			Handler:    _Operator_ChooseCopies_Handler,
 		},
 		{
 			MethodName: "SalvageTables",

@@ -124,7 +124,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{23, 0}
+	return file_partition_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -1011,6 +1011,7 @@ type PartitionState struct {
 	Transactions  *TransactionState      `protobuf:"bytes,340,opt,name=transactions,proto3" json:"transactions,omitempty"`                  // absent until it has had a lock, a commitment or a question about one
 	UnsettledAt   uint64                 `protobuf:"varint,28,opt,name=unsettled_at,json=unsettledAt,proto3" json:"unsettled_at,omitempty"` // the generation that its own last split began, until the entry that settles it
 	Cuts          []*Cut                 `protobuf:"bytes,610,rep,name=cuts,proto3" json:"cuts,omitempty"`                                  // of backups: the latest of each scope that it has reached
+	Comparison    *Comparison            `protobuf:"bytes,770,opt,name=comparison,proto3" json:"comparison,omitempty"`                      // absent until its log has held level.Comparisons
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1182,13 @@ func (x *PartitionState) GetUnsettledAt() uint64 {
 func (x *PartitionState) GetCuts() []*Cut {
 	if x != nil {
 		return x.Cuts
+	}
+	return nil
+}
+
+func (x *PartitionState) GetComparison() *Comparison {
+	if x != nil {
+		return x.Comparison
 	}
 	return nil
 }
@@ -1744,6 +1752,8 @@ type Command struct {
 	//	*Command_Denials
 	//	*Command_Transactions
 	//	*Command_Cut
+	//	*Command_Compare
+	//	*Command_Dispute
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1933,6 +1943,24 @@ func (x *Command) GetCut() *Cut {
 	return nil
 }
 
+func (x *Command) GetCompare() *CompareCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Compare); ok {
+			return x.Compare
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDispute() *DisputeCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Dispute); ok {
+			return x.Dispute
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1993,6 +2021,14 @@ type Command_Cut struct {
 	Cut *Cut `protobuf:"bytes,610,opt,name=cut,proto3,oneof"` // that the partition is to reach
 }
 
+type Command_Compare struct {
+	Compare *CompareCommand `protobuf:"bytes,770,opt,name=compare,proto3,oneof"`
+}
+
+type Command_Dispute struct {
+	Dispute *DisputeCommand `protobuf:"bytes,771,opt,name=dispute,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Split) isCommand_Kind() {}
@@ -2020,6 +2056,10 @@ func (*Command_Denials) isCommand_Kind() {}
 func (*Command_Transactions) isCommand_Kind() {}
 
 func (*Command_Cut) isCommand_Kind() {}
+
+func (*Command_Compare) isCommand_Kind() {}
+
+func (*Command_Dispute) isCommand_Kind() {}
 
 // A WriteCommand is what the leader found that a write does. Applying it reads nothing.
 type WriteCommand struct {
@@ -2307,6 +2347,67 @@ func (x *Change) GetGlobalEntries() []*EntryChange {
 	return nil
 }
 
+// A DisputeCommand begins or ends the disputes over some items. Under another fence or generation, nothing happens.
+type DisputeCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fence         uint64                 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Items         []*DisputeCommand_Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisputeCommand) Reset() {
+	*x = DisputeCommand{}
+	mi := &file_partition_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisputeCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisputeCommand) ProtoMessage() {}
+
+func (x *DisputeCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisputeCommand.ProtoReflect.Descriptor instead.
+func (*DisputeCommand) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DisputeCommand) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *DisputeCommand) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *DisputeCommand) GetItems() []*DisputeCommand_Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 type SplitCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // of the parent; any other and nothing happens
@@ -2318,7 +2419,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2431,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2444,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{22}
+	return file_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -2378,7 +2479,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2491,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2504,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{23}
+	return file_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2441,7 +2542,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2554,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2567,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{24}
+	return file_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoadCommand) GetFirst() uint64 {
@@ -2514,7 +2615,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2627,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2640,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{25}
+	return file_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -2571,7 +2672,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2684,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2697,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{26}
+	return file_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SweepCommand) GetFence() uint64 {
@@ -2642,7 +2743,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[27]
+	mi := &file_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2755,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[27]
+	mi := &file_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2768,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{27}
+	return file_partition_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -2725,7 +2826,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[28]
+	mi := &file_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2838,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[28]
+	mi := &file_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2851,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{28}
+	return file_partition_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -2800,7 +2901,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[29]
+	mi := &file_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2913,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[29]
+	mi := &file_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2926,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{29}
+	return file_partition_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -2866,7 +2967,7 @@ type Reshaping_Piece struct {
 
 func (x *Reshaping_Piece) Reset() {
 	*x = Reshaping_Piece{}
-	mi := &file_partition_proto_msgTypes[30]
+	mi := &file_partition_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2979,7 @@ func (x *Reshaping_Piece) String() string {
 func (*Reshaping_Piece) ProtoMessage() {}
 
 func (x *Reshaping_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[30]
+	mi := &file_partition_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3022,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[31]
+	mi := &file_partition_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3034,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[31]
+	mi := &file_partition_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3097,7 @@ type DenialsCommand_Block struct {
 
 func (x *DenialsCommand_Block) Reset() {
 	*x = DenialsCommand_Block{}
-	mi := &file_partition_proto_msgTypes[32]
+	mi := &file_partition_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3109,7 @@ func (x *DenialsCommand_Block) String() string {
 func (*DenialsCommand_Block) ProtoMessage() {}
 
 func (x *DenialsCommand_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[32]
+	mi := &file_partition_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3156,7 @@ type Denials_Volume struct {
 
 func (x *Denials_Volume) Reset() {
 	*x = Denials_Volume{}
-	mi := &file_partition_proto_msgTypes[33]
+	mi := &file_partition_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3168,7 @@ func (x *Denials_Volume) String() string {
 func (*Denials_Volume) ProtoMessage() {}
 
 func (x *Denials_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[33]
+	mi := &file_partition_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,11 +3198,71 @@ func (x *Denials_Volume) GetLatestMs() uint64 {
 	return 0
 }
 
+type DisputeCommand_Item struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Place         []byte                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"` // its key on disk
+	Change        *Change                `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	Dispute       *Dispute               `protobuf:"bytes,3,opt,name=dispute,proto3" json:"dispute,omitempty"` // absent if the change ends it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisputeCommand_Item) Reset() {
+	*x = DisputeCommand_Item{}
+	mi := &file_partition_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisputeCommand_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisputeCommand_Item) ProtoMessage() {}
+
+func (x *DisputeCommand_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisputeCommand_Item.ProtoReflect.Descriptor instead.
+func (*DisputeCommand_Item) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{22, 0}
+}
+
+func (x *DisputeCommand_Item) GetPlace() []byte {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *DisputeCommand_Item) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *DisputeCommand_Item) GetDispute() *Dispute {
+	if x != nil {
+		return x.Dispute
+	}
+	return nil
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\vindex.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\tcut.proto\x1a\vindex.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -3190,7 +3351,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xa2\x06\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xdc\x06\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -3211,7 +3372,10 @@ const file_partition_proto_rawDesc = "" +
 	"\tfed_epoch\x18\xf1\x01 \x01(\x04R\bfedEpoch\x12B\n" +
 	"\ftransactions\x18\xd4\x02 \x01(\v2\x1d.heatsink.v1.TransactionStateR\ftransactions\x12!\n" +
 	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAt\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cuts\x128\n" +
+	"\n" +
+	"comparison\x18\x82\x06 \x01(\v2\x17.heatsink.v1.ComparisonR\n" +
+	"comparisonJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x01R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x18\n" +
@@ -3267,7 +3431,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xaa\x06\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x9e\a\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
@@ -3285,7 +3449,9 @@ const file_partition_proto_rawDesc = "" +
 	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentries\x128\n" +
 	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenials\x12F\n" +
 	"\ftransactions\x18\xd4\x02 \x01(\v2\x1f.heatsink.v1.TransactionCommandH\x00R\ftransactions\x12%\n" +
-	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\x03cutB\x06\n" +
+	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\x03cut\x128\n" +
+	"\acompare\x18\x82\x06 \x01(\v2\x1b.heatsink.v1.CompareCommandH\x00R\acompare\x128\n" +
+	"\adispute\x18\x83\x06 \x01(\v2\x1b.heatsink.v1.DisputeCommandH\x00R\adisputeB\x06\n" +
 	"\x04kind\"\x93\x05\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
@@ -3318,7 +3484,17 @@ const file_partition_proto_rawDesc = "" +
 	"old_expiry\x18\x03 \x01(\x03R\toldExpiry\x12\x16\n" +
 	"\x06expiry\x18\x04 \x01(\x03R\x06expiry\x122\n" +
 	"\aentries\x18\x05 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\x12@\n" +
-	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\"w\n" +
+	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\"\xf9\x01\n" +
+	"\x0eDisputeCommand\x12\x14\n" +
+	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x126\n" +
+	"\x05items\x18\x03 \x03(\v2 .heatsink.v1.DisputeCommand.ItemR\x05items\x1ay\n" +
+	"\x04Item\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\fR\x05place\x12+\n" +
+	"\x06change\x18\x02 \x01(\v2\x13.heatsink.v1.ChangeR\x06change\x12.\n" +
+	"\adispute\x18\x03 \x01(\v2\x14.heatsink.v1.DisputeR\adispute\"w\n" +
 	"\fSplitCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3387,7 +3563,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),             // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0),       // 1: heatsink.v1.MergeCommand.Step
@@ -3413,97 +3589,108 @@ var file_partition_proto_goTypes = []any{
 	(*Command)(nil),              // 21: heatsink.v1.Command
 	(*WriteCommand)(nil),         // 22: heatsink.v1.WriteCommand
 	(*Change)(nil),               // 23: heatsink.v1.Change
-	(*SplitCommand)(nil),         // 24: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),         // 25: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),          // 26: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),        // 27: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),         // 28: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),            // 29: heatsink.v1.SweptItem
-	(*CensusStep)(nil),           // 30: heatsink.v1.CensusStep
-	(*PassStep)(nil),             // 31: heatsink.v1.PassStep
-	(*Reshaping_Piece)(nil),      // 32: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),         // 33: heatsink.v1.Dedup.Volume
-	(*DenialsCommand_Block)(nil), // 34: heatsink.v1.DenialsCommand.Block
-	(*Denials_Volume)(nil),       // 35: heatsink.v1.Denials.Volume
-	(*IndexedTable)(nil),         // 36: heatsink.v1.IndexedTable
-	(*IndexCount)(nil),           // 37: heatsink.v1.IndexCount
-	(*FeedState)(nil),            // 38: heatsink.v1.FeedState
-	(*TransactionState)(nil),     // 39: heatsink.v1.TransactionState
-	(*Cut)(nil),                  // 40: heatsink.v1.Cut
-	(*FeedCommand)(nil),          // 41: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),       // 42: heatsink.v1.EntriesCommand
-	(*TransactionCommand)(nil),   // 43: heatsink.v1.TransactionCommand
-	(*Lock)(nil),                 // 44: heatsink.v1.Lock
-	(*Commitment)(nil),           // 45: heatsink.v1.Commitment
-	(*Undo)(nil),                 // 46: heatsink.v1.Undo
-	(*EntryChange)(nil),          // 47: heatsink.v1.EntryChange
+	(*DisputeCommand)(nil),       // 24: heatsink.v1.DisputeCommand
+	(*SplitCommand)(nil),         // 25: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),         // 26: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),          // 27: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),        // 28: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),         // 29: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),            // 30: heatsink.v1.SweptItem
+	(*CensusStep)(nil),           // 31: heatsink.v1.CensusStep
+	(*PassStep)(nil),             // 32: heatsink.v1.PassStep
+	(*Reshaping_Piece)(nil),      // 33: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),         // 34: heatsink.v1.Dedup.Volume
+	(*DenialsCommand_Block)(nil), // 35: heatsink.v1.DenialsCommand.Block
+	(*Denials_Volume)(nil),       // 36: heatsink.v1.Denials.Volume
+	(*DisputeCommand_Item)(nil),  // 37: heatsink.v1.DisputeCommand.Item
+	(*IndexedTable)(nil),         // 38: heatsink.v1.IndexedTable
+	(*IndexCount)(nil),           // 39: heatsink.v1.IndexCount
+	(*FeedState)(nil),            // 40: heatsink.v1.FeedState
+	(*TransactionState)(nil),     // 41: heatsink.v1.TransactionState
+	(*Cut)(nil),                  // 42: heatsink.v1.Cut
+	(*Comparison)(nil),           // 43: heatsink.v1.Comparison
+	(*FeedCommand)(nil),          // 44: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),       // 45: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil),   // 46: heatsink.v1.TransactionCommand
+	(*CompareCommand)(nil),       // 47: heatsink.v1.CompareCommand
+	(*Lock)(nil),                 // 48: heatsink.v1.Lock
+	(*Commitment)(nil),           // 49: heatsink.v1.Commitment
+	(*Undo)(nil),                 // 50: heatsink.v1.Undo
+	(*EntryChange)(nil),          // 51: heatsink.v1.EntryChange
+	(*Dispute)(nil),              // 52: heatsink.v1.Dispute
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
 	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	32, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
+	33, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	36, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	38, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
 	8,  // 6: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
 	11, // 7: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
 	10, // 8: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
 	2,  // 9: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
 	7,  // 10: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	37, // 11: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	39, // 11: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
 	13, // 12: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
 	15, // 13: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
 	17, // 14: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
 	19, // 15: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
 	20, // 16: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	38, // 17: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
-	39, // 18: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
-	40, // 19: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
-	13, // 20: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	33, // 21: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	18, // 22: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	34, // 23: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
-	35, // 24: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
-	37, // 25: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	22, // 26: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	24, // 27: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 28: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	27, // 29: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	28, // 30: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	14, // 31: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	25, // 32: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	26, // 33: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	41, // 34: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	42, // 35: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	16, // 36: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
-	43, // 37: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
-	40, // 38: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
-	23, // 39: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	22, // 40: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	44, // 41: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
-	45, // 42: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
-	46, // 43: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
-	47, // 44: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	47, // 45: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	2,  // 46: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 47: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 48: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 49: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 50: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	30, // 51: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	31, // 52: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	47, // 53: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	47, // 54: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	46, // 55: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
-	29, // 56: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	37, // 57: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	29, // 58: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	18, // 59: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	40, // 17: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
+	41, // 18: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
+	42, // 19: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
+	43, // 20: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
+	13, // 21: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	34, // 22: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	18, // 23: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	35, // 24: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
+	36, // 25: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
+	39, // 26: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	22, // 27: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	25, // 28: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 29: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	28, // 30: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	29, // 31: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	14, // 32: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	26, // 33: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	27, // 34: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	44, // 35: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	45, // 36: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	16, // 37: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	46, // 38: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	42, // 39: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
+	47, // 40: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
+	24, // 41: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
+	23, // 42: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	22, // 43: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	48, // 44: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	49, // 45: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	50, // 46: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
+	51, // 47: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	51, // 48: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	37, // 49: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
+	2,  // 50: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 51: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 52: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 53: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 54: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	31, // 55: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	32, // 56: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	51, // 57: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	51, // 58: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	50, // 59: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
+	30, // 60: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	39, // 61: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	30, // 62: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	18, // 63: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	23, // 64: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
+	52, // 65: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3511,6 +3698,7 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
+	file_comparison_proto_init()
 	file_cut_proto_init()
 	file_index_proto_init()
 	file_transaction_proto_init()
@@ -3529,6 +3717,8 @@ func file_partition_proto_init() {
 		(*Command_Denials)(nil),
 		(*Command_Transactions)(nil),
 		(*Command_Cut)(nil),
+		(*Command_Compare)(nil),
+		(*Command_Dispute)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3536,7 +3726,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

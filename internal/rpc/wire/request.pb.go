@@ -950,6 +950,7 @@ type Reply struct {
 	Locked        bool                   `protobuf:"varint,344,opt,name=locked,proto3" json:"locked,omitempty"`                                      // with send_again: its item has long been locked, so the next try is to say expects_lock
 	Stamp         []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // for a step that reads. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                   // is why it was refused as BUSY
+	Disputed      bool                   `protobuf:"varint,770,opt,name=disputed,proto3" json:"disputed,omitempty"`                                  // likewise: it met an item whose replicas differed
 	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
 	TagWouldHelp  bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"`    // the ceiling refused it, and its table doesn't share such reads, or combine such writes
 	Least         uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                                         // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
@@ -1093,6 +1094,13 @@ func (x *Reply) GetStamp() []byte {
 func (x *Reply) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Reply) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
 	}
 	return false
 }
@@ -1395,7 +1403,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xfa\x05\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x97\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1412,7 +1420,8 @@ const file_request_proto_rawDesc = "" +
 	"\x0fshort_of_tokens\x18\xd7\x02 \x01(\bR\rshortOfTokens\x12\x17\n" +
 	"\x06locked\x18\xd8\x02 \x01(\bR\x06locked\x12\x15\n" +
 	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\x1b\n" +
-	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x15\n" +
+	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x1b\n" +
+	"\bdisputed\x18\x82\x06 \x01(\bR\bdisputed\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
 	"\x0etag_would_help\x18\x8e\x02 \x01(\bR\ftagWouldHelp\x12\x14\n" +
 	"\x05least\x18\x10 \x01(\rR\x05least\x12\x18\n" +

@@ -232,6 +232,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.ShortOfTokens = m.ShortOfTokens
 	r.Locked = m.Locked
 	r.DiskFull = m.DiskFull
+	r.Disputed = m.Disputed
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
 	r.Least = m.Least
@@ -758,6 +759,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Locked != that.Locked {
+		return false
+	}
+	if this.Disputed != that.Disputed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1650,6 +1654,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disputed {
+		i--
+		if m.Disputed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Locked {
 		i--
 		if m.Locked {
@@ -2322,6 +2338,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Locked {
+		n += 3
+	}
+	if m.Disputed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4781,6 +4800,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Locked = bool(v != 0)
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disputed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,7 @@ const (
 	// Oldest is the lowest level at which this build can take part in a cluster. It is the newest of the last release.
 	Oldest Level = 4
 
+	Comparisons   Level = 5 // replicas compare their items, and dispute those that differ
 	RestoredIDs   Level = 5 // a restored table knows that it has all its request IDs
 	KeptSets      Level = 5 // a backup set records how long it is kept
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
@@ -41,6 +42,9 @@ const (
 // "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
 	5: {
+		// Comparing replicas.
+		"PartitionState.comparison", "Command.compare", "Command.dispute", "PeerMessage.stretch", "Reply.disputed", "PartitionStatus.uncompared", "PartitionStatus.disputed",
+		"ClusterStatus.uncompared_partitions", "ClusterStatus.disputed_partitions", "ClusterStatus.disputed_tables",
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},

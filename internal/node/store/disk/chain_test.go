@@ -2,7 +2,6 @@ package disk
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 )
 
@@ -176,28 +174,6 @@ func TestAStoreWithoutAChainIsKept(t *testing.T) {
 		if e.Close(); e.ID() != unchainedStore {
 			t.Fatalf("it was replaced by %x", e.ID())
 		}
-	}
-}
-
-func TestAGapAmongUnchainedWritesIsNoticed(t *testing.T) {
-	if knownbug.Fails(t, "K10", `it was kept with [1-9]\d* of its 32 items`) {
-		return
-	}
-	const items = 32 // enough for four logs, and too little for a flush
-	fs := vfs.NewCrashableMem()
-	formatUnchained(t, fs, func(db *pebble.DB) (err error) {
-		for i := range uint64(items) {
-			err = errors.Join(err, db.Set(store.Items.Key(i), make([]byte, 64<<10), pebble.Sync))
-		}
-		return err
-	})
-	files := copyFolder(t, fs)
-	logs := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
-	e, held := open(t, options(files.without(logs[1]).disk(t))), 0
-	defer e.Close()
-	e.Scan(store.Under(store.Items.Key()), false, func(_, _ []byte) bool { held++; return true })
-	if _, hasLast := e.Get(store.Items.Key(items - 1)); hasLast && held < items {
-		t.Errorf("it was kept with %d of its %d items", held, items)
 	}
 }
 
