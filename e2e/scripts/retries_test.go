@@ -15,7 +15,7 @@ func TestNoLongerRetryWithoutIdAppliesTwice(t *testing.T) {
 	check(t, "case-no-id", "--promise", "4")
 }
 
-func TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor(t *testing.T) {
+func TestNoMisfitIsSaidToHaveNoEffectAndThenStored(t *testing.T) {
 	play(t, "retries/held_attempt_of_a_rejected_write_applies.py", "misfit")
 }
 
@@ -41,7 +41,7 @@ func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
 }
 
 func TestNoWriteThatWasRejectedForItsTableIsStored(t *testing.T) {
-	play(t, "retries/write_rejected_before_its_table_is_stored.py")
+	play(t, "retries/held_attempt_of_a_rejected_write_applies.py", "missing", "beside-a-table")
 }
 
 func TestNoLateCopyOfAShedWriteIsStored(t *testing.T) {

@@ -327,9 +327,8 @@ func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wir
 	return decideIn(ctx, l, l.besidePlan, func(st *controller.Controller, now time.Duration) (*wire.RoutesList, error) {
 		list := &wire.RoutesList{}
 		for i, routes := 0, 0; i < len(request.Names) && routes < routesInAnswer; i++ {
-			controller.NoteRejected(st, now, request.Names[i], request.Rejected[request.Names[i]])
 			found := st.Routes(request.Names[i])
-			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)+(len(found.Earlier.GetFingerprints())+2*len(found.Earlier.GetRejected().GetUntilMs())+found.Table.GetPreparation().SizeVT()/8)/fingerprintsPerRoute
+			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)+(len(found.Earlier.GetFingerprints())+found.Table.GetPreparation().SizeVT()/8)/fingerprintsPerRoute
 		}
 		s.metrics.fetched.Add(float64(len(list.Tables)))
 		return list, nil

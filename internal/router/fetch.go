@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -24,11 +23,10 @@ type fetcher struct {
 
 // A want is one name on its way to control.
 type want struct {
-	name     string
-	rejected *wire.RejectedWrites // see fetchOrReject
-	found    *wire.TableRoutes
-	err      error
-	done     chan struct{}
+	name  string
+	found *wire.TableRoutes
+	err   error
+	done  chan struct{}
 }
 
 func newFetcher(control wire.ControlClient) *fetcher {
@@ -37,12 +35,7 @@ func newFetcher(control wire.ControlClient) *fetcher {
 
 // fetch returns the table of this name if it can take requests. The answer is from a call that began after this one.
 func (f *fetcher) fetch(ctx context.Context, name string) (*wire.TableRoutes, error) {
-	return f.fetchOrReject(ctx, name, nil)
-}
-
-// fetchOrReject is fetch for a write. If the answer is NOT_FOUND, a later table of the name will refuse that.
-func (f *fetcher) fetchOrReject(ctx context.Context, name string, write *wire.RejectedWrites) (*wire.TableRoutes, error) {
-	w := &want{name: name, rejected: write, done: make(chan struct{})}
+	w := &want{name: name, done: make(chan struct{})}
 	for queue := f.wanted; ; queue = nil {
 		select {
 		case queue <- w:
@@ -69,12 +62,9 @@ func (f *fetcher) run(ctx context.Context) {
 
 // ask settles the first wants of the batch, and returns how many.
 func (f *fetcher) ask(ctx context.Context, batch []*want) int {
-	request := &wire.TableNames{Rejected: map[string]*wire.RejectedWrites{}}
+	request := new(wire.TableNames)
 	for _, w := range batch {
 		request.Names = append(request.Names, w.name)
-		if w.rejected != nil {
-			request.Rejected[w.name] = latecopy.AddRejected(request.Rejected[w.name], w.rejected)
-		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()

@@ -36,7 +36,6 @@ const (
 
 var (
 	errNotLoaded = status.Error(codes.Unavailable, "this router doesn't know the table, and control hasn't answered")
-	errJustMade  = status.Error(codes.Unavailable, "the table has only just been created")
 	// A catalog that is an old copy can name a table that has been deleted, while the name is by now another's.
 	errUnsure = status.Error(codes.Unavailable, "control has yet to hear from the nodes which table has this name")
 )
@@ -95,17 +94,6 @@ func (ts *tables) Table(name string, deadline time.Time) (dynamo.Table, error) {
 		return t, nil
 	}
 	return ts.await(name, deadline)
-}
-
-// TableOrReject implements dynamo.Backend. A load is shared, and so can't speak for one write.
-func (ts *tables) TableOrReject(name string, write *wire.RejectedWrites, deadline time.Time) (dynamo.Table, error) {
-	if t, err := ts.Table(name, deadline); status.Code(err) != codes.NotFound {
-		return t, err
-	}
-	ctx, cancel := context.WithDeadline(ts.ctx, deadline)
-	defer cancel()
-	_, err := ts.fetcher.fetchOrReject(ctx, name, write)
-	return nil, cmp.Or(err, errJustMade)
 }
 
 // KnownTable implements dynamo.Backend.

@@ -272,7 +272,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
 | [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | fixed |
 | [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
-| [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
+| [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | fixed |
 | [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
 | [K32](k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
 | [K19](k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | fixed |
@@ -363,7 +363,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H178](h178-a-transaction-on-announced-keys.md) | a transaction on announced keys is refused on an idle table | open |
 | [D270](d270-an-old-router-takes-a-cancellation-for-a-commit.md) | a router of 0.3 answered a cancelled transaction's retry with a 200 | fixed |
 | [D271](d271-a-quoted-transaction-pays-its-indexes-twice.md) | a large transaction paid twice for its local indexes | fixed |
-| [D272](d272-a-flood-of-misfits-gets-503s.md) | a flood of writes whose keys don't fit gets 503s in place of 400s | open |
+| [D272](d272-a-flood-of-misfits-gets-503s.md) | a flood of writes whose keys don't fit gets 503s in place of 400s | fixed |
 | [H179](h179-a-keys-last-price-starves-a-transaction.md) | after an update of a large item, a transaction on its key is never served | fixed |
 | [F141](f141-a-small-call-pays-the-last-price.md) | after a call on a large item, small ones on its key were refused for 11 s | fixed |
 | [D235](d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |

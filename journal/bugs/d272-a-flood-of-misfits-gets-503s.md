@@ -8,3 +8,6 @@
 
 **It is open.** We kept the fix, since a rejected write that is stored is worse than a refusal, which claims nothing about other attempts.
 Charging the budget for these records would lift the limit, but would let bad input get sound writes throttled (reasoned). `TestEveryMisfitOfAFloodCanBeRejected` is marked for it.
+
+**How it ended.** Fixed, with [D96](d96-rejected-after-an-effect.md#how-it-ended): a misfit is no longer put on record. `TestEveryMisfitOfAFloodCanBeRejected` is now in package dynamo, and passes.
+A batch or transaction that also has items which do fit still logs bars for those, within the same 256 a second.

@@ -61,3 +61,26 @@ A deleted table [lists its records for its successor](d10-a-late-copy-of-a-write
 **An attempt, which was undone.** A new leader had its tables refuse every write that was signed before it took over. The marked test then passed.
 But `TestANewTableRefusesOnlyTheWritesThatWereRejectedForIt` and `TestAFloodOfRejectedWritesIsBoundedAndBarsNoLaterDate` failed, and so did two further checks: a new write from a clock that was 10 s slow was refused, and a rejected one from a clock that was a minute fast still got in.
 Dates can't do it, so the IDs must be in the catalog. That is left to try. It needs a new kind of record, and a bound on control's syncs, past which a write to a missing table would get a 503.
+
+## How it ended
+
+Fixed, by no longer looking for a place to record the bar. Control's list, the misfit's record and the new table's check of both are deleted.
+
+**The rule.** If an SDK's count is over 1, a write that meets an obstacle is *unknown*, and the 500 names the obstacle. It holds no state, so no failover, flood or clock can defeat it, and it covers revoked and denied access keys too.
+
+- **A transaction is still rejected** if an item in another table has logged a bar, since it commits on all its items or on none. A bar in the misfit's own table doesn't count: the attempt could fit that table's successor, under other keys.
+- **A batch never is.** We first meant to treat it as a transaction, but its items are written one by one, so bars in one table say nothing of the other's. For the same reason an SDK's retry no longer gets a deleted table's items back as unprocessed.
+- **Under an application's own ID**, the rejection ends with "This attempt had no effect; an earlier one may have". That application has seen its earlier calls.
+- **An SDK's first attempt** gets DynamoDB's own words and no more, since programs parse them. If a proxy repeats it, those are two requests, each answered for itself, as on DynamoDB.
+- **A bad signature stays a 400** on any attempt. SDKs correct their clocks by that error's type, and then retry.
+
+| option that lost (only reasoned) | why |
+|---|---|
+| Put the IDs in the catalog | A misspelt name would cost control a sync for each request, and a revoked key would still have no place |
+| Answer *unknown* under an application's own ID too | Its first call to a misspelt table could never get an error |
+
+**Cost.** An SDK whose first attempt was throttled or lost, and whose table is then missing, uses up its retries on 500s. In return, such a rejection asks control once and not twice, and a misfit logs nothing.
+
+**Beside 0.4.** The list was never stored, and its fields' numbers are reserved. A misfit's record is an ordinary bar with no key, so old ones open and expire as before. A router of 0.4 still sends its list, which the new control ignores, so until it is replaced it keeps this bug.
+
+**Tests.** `obstacles_test.go` in package dynamo. On real processes, `TestNoWriteThatWasRejectedForItsTableIsStored` and `TestNoMisfitIsSaidToHaveNoEffectAndThenStored`.

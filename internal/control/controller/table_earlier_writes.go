@@ -33,7 +33,6 @@ type earlierWrites struct {
 	forgotten  map[string]*wire.ForgottenDates // by shelfOf; likewise
 	listed     int
 	nextForget time.Duration
-	rejected   rejectedWrites
 
 	uptime *uptime
 	date   func() int64
@@ -118,13 +117,12 @@ func (e *earlierWrites) drop(name string) {
 func (e *earlierWrites) barredIn(name string) *wire.EarlierWrites {
 	writes := e.byName[name]
 	forgotten := e.forgotten[shelfOf(name)]
-	rejected := e.rejected.of(name).CloneVT()
-	if writes == nil && forgotten == nil && rejected == nil {
+	if writes == nil && forgotten == nil {
 		return nil
 	}
 	return &wire.EarlierWrites{
 		AllUntilMs: writes.GetAllUntilMs(), ListedUntilMs: writes.GetListedUntilMs(), Fingerprints: writes.GetFingerprints(),
-		Signed: writes.GetSigned(), Forgotten: forgotten.GetSigned(), Rejected: rejected,
+		Signed: writes.GetSigned(), Forgotten: forgotten.GetSigned(),
 	}
 }
 
@@ -140,7 +138,6 @@ func (e *earlierWrites) review(now time.Duration) {
 		return
 	}
 	e.nextForget = now + forgetNamesEvery
-	e.rejected.forget(now)
 	for name, writes := range e.byName {
 		if e.uptime.since(now, writes.StampMs) >= latecopy.Life {
 			e.keepDates(name, writes.Signed)

@@ -96,7 +96,7 @@ func (c *call) checkDate(signedAt time.Time) error {
 	return signatureFailure(err)
 }
 
-var errNoSuchKey = rejection(kindUnrecognizedClient, "The security token included in the request is invalid: there is no such access key, or it was revoked")
+var errNoSuchKey = obstacle(kindUnrecognizedClient, "The security token included in the request is invalid: there is no such access key, or it was revoked")
 
 func signatureFailure(err error) error {
 	switch {
@@ -159,5 +159,5 @@ func holds(key *wire.AccessKey, right Right) (has bool, verb string) {
 }
 
 func denial(key *wire.AccessKey, deed string) error {
-	return rejection(kindAccessDenied, "Access key "+key.Id+" is not authorized to "+deed)
+	return obstacle(kindAccessDenied, "Access key "+key.Id+" is not authorized to "+deed)
 }

@@ -51,8 +51,8 @@ type call struct {
 	// Of a write of many items, for noeffect.go.
 	writesTables   int
 	mayHaveWritten bool // so whatever it fails for, its outcome is unknown
+	ruledOut       bool // no attempt can commit, whatever becomes of its obstacle
 	hasToken       bool
-	token          []byte // once the transaction has been decoded
 
 	// A call for one item keeps these for its second step.
 	table      table
@@ -119,11 +119,14 @@ func (c *call) run(step func(*call) error) (answered bool) {
 		}
 		err = c.stillGone()
 	}
-	if err != nil && c.mayHaveWritten {
-		err = errWriteUnknown
+	failed, ok := err.(*failure)
+	if ok {
+		c.server.auditor.rejected(c, failed)
+		failed = admitDoubt(c, failed)
+		err = failed
 	}
-	if rejected, ok := err.(*failure); ok {
-		c.server.auditor.rejected(c, rejected)
+	if err != nil && c.mayHaveWritten && !(ok && failed.kind == kindInternal) {
+		err = errWriteUnknown
 	}
 	if c.route != nil {
 		c.route.meter.record(c.respond(err), c.start)

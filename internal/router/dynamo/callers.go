@@ -114,15 +114,11 @@ func (s *Server) awaitTurn(id, target string, body []byte) (leave func(), err er
 }
 
 // loadTable waits for a table that the router may not know. Names can be made up freely, and each costs control a question.
-// The write is nil unless the call is one that may have other attempts.
-func (s *Server) loadTable(id, name string, write *wire.RejectedWrites, deadline time.Time) (Table, error) {
+func (s *Server) loadTable(id, name string, deadline time.Time) (Table, error) {
 	leave, err := s.callers.enter(id, "tables", loadsInHand, 0, deadline)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	if write != nil {
-		return s.backend.TableOrReject(name, write, deadline)
-	}
 	return s.backend.Table(name, deadline)
 }

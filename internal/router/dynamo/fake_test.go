@@ -26,7 +26,6 @@ import (
 	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store/memory"
-	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
@@ -41,8 +40,6 @@ type fakeCluster struct {
 	disk   *memory.Engine
 	keys   map[string]*wire.AccessKey
 	tables map[string]*fakeTable
-
-	rejected map[string]*wire.RejectedWrites // by the name of a table that was missing
 
 	hot       map[uint64]bool                 // hashes to shed
 	asked     int                             // whether to
@@ -72,7 +69,6 @@ func newFakeCluster() *fakeCluster {
 		keys:      map[string]*wire.AccessKey{},
 		intercept: func(*wire.Request) *wire.Reply { return nil },
 		forgotten: func(string) {},
-		rejected:  map[string]*wire.RejectedWrites{},
 	}
 	f.keys["root"] = &wire.AccessKey{Id: "root", Secret: "root-secret", Tables: []string{"*"}, Read: true, Write: true, Admin: true}
 	f.date.Hear(clock.Now(), clock.Now(), time.Now().UnixMilli(), 0)
@@ -85,9 +81,6 @@ func (f *fakeCluster) addTable(id uint64, name string, sort *wire.KeyAttribute) 
 	t := &fakeTable{fakeCluster: f, meta: &wire.Table{
 		Id: id, Name: name, Seed: make([]byte, 16), PartitionKey: &wire.KeyAttribute{Name: "pk", Type: "S"}, SortKey: sort,
 	}}
-	if rejected := f.rejected[name]; rejected != nil {
-		t.earlier = &wire.EarlierWrites{Rejected: rejected.CloneVT()}
-	}
 	t.divide(1)
 	f.tables[name] = t
 }
@@ -144,14 +137,6 @@ func (f *fakeCluster) Table(name string, _ time.Time) (Table, error) {
 		return t, nil
 	}
 	return nil, status.Error(codes.NotFound, "no such table")
-}
-
-func (f *fakeCluster) TableOrReject(name string, write *wire.RejectedWrites, deadline time.Time) (Table, error) {
-	t, err := f.Table(name, deadline)
-	if err != nil {
-		f.with(func() { f.rejected[name] = latecopy.AddRejected(f.rejected[name], write) })
-	}
-	return t, err
 }
 
 func (f *fakeCluster) Forget(name string, _ uint64) { f.with(func() { f.forgotten(name) }) }

@@ -26,8 +26,8 @@ func (p *pager) openIndex() (err error) {
 			return errMustWait
 		}
 		p.leaveLane()
-		if found, err = p.server.loadTable(p.caller.Id, hiddenName, nil, p.deadline()); status.Code(err) == codes.NotFound {
-			return p.misfit(Read, &p.table, request.NoSuchIndex(name))
+		if found, err = p.server.loadTable(p.caller.Id, hiddenName, p.deadline()); status.Code(err) == codes.NotFound {
+			return p.misfit(&p.table, request.NoSuchIndex(name))
 		} else if err != nil {
 			return err
 		}

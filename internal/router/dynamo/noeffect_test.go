@@ -1,14 +1,11 @@
 package dynamo
 
 import (
-	"math"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"heatsink/internal/node/partition"
-	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -238,41 +235,6 @@ func TestAnUnprocessedItemIsWrittenOnlyByASmallerBatch(t *testing.T) {
 	d.call("GetItem", getBob).is(`{}`)
 	d.skew += time.Second
 	d.call("BatchWriteItem", `{'RequestItems':`+bob+`}`, ownIDHeader, "mine").is(`{'UnprocessedItems':{}}`)
-}
-
-func TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated(t *testing.T) {
-	d := openDoor(t)
-	const put = `{'TableName':'cups','Item':{'pk':{'S':'final'}}}`
-	d.call("PutItem", put, ownIDHeader, "mine").fails(400, "ResourceNotFoundException", "")
-	d.with(func() { d.addTable(3, "cups", nil) })
-	d.skew = -time.Minute
-	if d.call("PutItem", put, ownIDHeader, "mine").status == http.StatusOK {
-		t.Error("the rejected write is stored")
-	}
-}
-
-func TestNoDelayedAttemptOfAMisfitAppliesOnceItsTableIsMadeAgain(t *testing.T) {
-	const put = `{'TableName':'bags','Item':{'pk':{'S':'bob'}}}`
-	for name, c := range map[string]struct{ target, kind, body string }{
-		"a put":         {"PutItem", "ValidationException", put},
-		"a batch":       {"BatchWriteItem", "ValidationException", `{'RequestItems':{'bags':[{'PutRequest':{'Item':{'pk':{'S':'bob'}}}}]}}`},
-		"a transaction": {"TransactWriteItems", "TransactionCanceledException", `{'TransactItems':[{'Put':` + put + `}]}`},
-		"a token":       {"TransactWriteItems", "TransactionCanceledException", `{'ClientRequestToken':'first','TransactItems':[{'Put':` + put + `}]}`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			d := openDoor(t)
-			d.call(c.target, c.body, ownIDHeader, "mine").fails(400, c.kind, "Missing the key sk")
-			d.with(func() {
-				state, _ := d.tables["bags"].partitions.Get(0)
-				writes := partition.ListWrites(state).Read(d.disk, 100, math.MaxInt32)
-				d.addTable(3, "bags", nil)
-				d.tables["bags"].earlier = latecopy.AfterDeletion(nil, writes, time.Now().UnixMilli(), 100)
-			})
-			d.skew = -time.Minute
-			d.call(c.target, c.body, ownIDHeader, "mine").fails(503, "ServiceUnavailable", "late copy")
-			d.call("PutItem", put, ownIDHeader, "a slow clock's").is(`{}`)
-		})
-	}
 }
 
 func TestATransactionThatIsCancelledForAMisfitClaimsItsToken(t *testing.T) {

@@ -23,13 +23,13 @@ const (
 
 // errUnsignedID is for a write that whoever saw it could apply again. Its signature can't stand in for an ID,
 // since two honest writes that are alike, and in one second, have the same.
-var errUnsignedID = rejection(kindValidation, "This router has no TLS, so it takes only writes with a signed request ID: any other could be captured and applied twice. "+
+var errUnsignedID = obstacle(kindValidation, "This router has no TLS, so it takes only writes with a signed request ID: any other could be captured and applied twice. "+
 	"Either serve TLS (heatsink router --tls-cert and --tls-key); "+
 	"or set the header X-Heatsink-Request-Id before the request is signed (in boto3: client.meta.events.register('before-call.dynamodb', "+
 	"lambda params, **_: params['headers'].update({'X-Heatsink-Request-Id': str(uuid.uuid4())}))); "+
 	"or, if nobody can capture requests on their way to the router, start it with --private-network")
 
-var errNoID = rejection(kindValidation, "This write has no request ID, so a retry of it would apply twice. "+
+var errNoID = obstacle(kindValidation, "This write has no request ID, so a retry of it would apply twice. "+
 	"Either use a current AWS SDK, which sends amz-sdk-invocation-id; "+
 	"or set the header X-Heatsink-Request-Id, to a value that is new for each write and the same for its retries; "+
 	"or, if your writes are safe to repeat, start the router with --accept-writes-without-id")
@@ -39,11 +39,6 @@ var errEarlierTable = &refusal{
 	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
 	detail: "The write may be a late copy of one to an earlier table of this name. " +
 		"If it is a new write, sign it anew under a new request ID, and check the client's clock",
-}
-
-var errOnceRejected = &refusal{
-	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
-	detail: "The write may be a late copy of one that was rejected before this table existed. If it isn't, sign it anew, and check the client's clock",
 }
 
 var errIDBeforeRestore = rejection(kindValidation,
@@ -59,9 +54,6 @@ func identifyWrite(c *call, t *table, write *wire.Request, id []byte) error {
 func checkEarlier(earlier *wire.EarlierWrites, write *wire.Request) error {
 	if latecopy.BarsCopy(earlier, write) {
 		return errEarlierTable
-	}
-	if latecopy.BarsRejected(earlier.GetRejected(), write) {
-		return errOnceRejected
 	}
 	return nil
 }

@@ -80,6 +80,7 @@ type failure struct {
 	kind, message string
 	item          item.Item    // of a failed condition, if it was asked for
 	reasons       cancellation // of a transaction
+	obstacle      bool         // see obstacle
 }
 
 func (f *failure) Error() string { return f.message }
@@ -112,7 +113,7 @@ func errUnreadable(err error) error {
 
 var (
 	errTooLarge     = &failure{status: http.StatusRequestEntityTooLarge, kind: kindTooLarge, message: "The request's body is too large: the limit is 16 MiB"}
-	errNoTable      = rejection(kindNotFound, "Requested resource not found")
+	errNoTable      = obstacle(kindNotFound, "Requested resource not found")
 	errWriteUnknown = errUnknown("The write may or may not have taken effect. Send it again with the same request ID to learn which")
 )
 

@@ -84,7 +84,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return err
 	}
 	if p.cursor, err = p.page.Start(p.table.Meta()); err != nil {
-		return c.misfit(Read, &c.table, err)
+		return c.misfit(&c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
 		if c.askToShed(p.cursor.Hash, nil, false) {

@@ -69,8 +69,7 @@ func BarsCopy(w *wire.EarlierWrites, write *wire.Request) bool {
 		return false
 	}
 	_, listed := slices.BinarySearch(w.Fingerprints, wire.Fingerprint(wire.WriteName(write.Key, write.RequestId)))
-	_, misfit := slices.BinarySearch(w.Fingerprints, fingerprintOf(write.RequestId)) // one that had no key in that table
-	return listed || misfit || write.SignedMs <= w.AllUntilMs
+	return listed || write.SignedMs <= w.AllUntilMs
 }
 
 // Aged returns what is kept after Life: only dates, which a router accepts again if the clocks are set back.

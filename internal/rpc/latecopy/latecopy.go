@@ -7,7 +7,6 @@
 //   - A UUIDv7 has a date of its own, which stays the same when a retry is signed anew (uuid.go).
 //   - A write names its table only by name, so a table also refuses the writes of earlier tables of that name (earlier.go).
 //   - A table that was restored without its request IDs refuses all writes until their retries have run out (restored.go).
-//   - It refuses those that were rejected while it didn't exist, too (rejected.go).
 //
 // The package has the rules and their limits, and its callers store what it returns. See journal/request-ids.md.
 package latecopy

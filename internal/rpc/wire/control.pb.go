@@ -186,7 +186,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29, 0}
+	return file_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Restore_Stage int32
@@ -235,7 +235,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33, 0}
+	return file_control_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type NodeChange_Action int32
@@ -290,7 +290,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40, 0}
+	return file_control_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -1766,9 +1766,8 @@ func (x *TableList) GetMore() bool {
 }
 
 type TableNames struct {
-	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Names         []string                   `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	Rejected      map[string]*RejectedWrites `protobuf:"bytes,720,rep,name=rejected,proto3" json:"rejected,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by name: the writes that will be rejected if no such table takes requests
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,66 +1809,6 @@ func (x *TableNames) GetNames() []string {
 	return nil
 }
 
-func (x *TableNames) GetRejected() map[string]*RejectedWrites {
-	if x != nil {
-		return x.Rejected
-	}
-	return nil
-}
-
-// RejectedWrites were told that their table doesn't exist, so no attempt of theirs may write to it once it does.
-type RejectedWrites struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UntilMs       map[uint64]int64       `protobuf:"bytes,1,rep,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by an ID's fingerprint: the latest date of its attempts
-	AllUntilMs    int64                  `protobuf:"varint,2,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`                                                                  // any write that was signed by then may be one for which the list had no room
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RejectedWrites) Reset() {
-	*x = RejectedWrites{}
-	mi := &file_control_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RejectedWrites) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RejectedWrites) ProtoMessage() {}
-
-func (x *RejectedWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RejectedWrites.ProtoReflect.Descriptor instead.
-func (*RejectedWrites) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *RejectedWrites) GetUntilMs() map[uint64]int64 {
-	if x != nil {
-		return x.UntilMs
-	}
-	return nil
-}
-
-func (x *RejectedWrites) GetAllUntilMs() int64 {
-	if x != nil {
-		return x.AllUntilMs
-	}
-	return 0
-}
-
 type RoutesList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order asked. If the maps are large it stops early, though never before the first.
@@ -1880,7 +1819,7 @@ type RoutesList struct {
 
 func (x *RoutesList) Reset() {
 	*x = RoutesList{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1831,7 @@ func (x *RoutesList) String() string {
 func (*RoutesList) ProtoMessage() {}
 
 func (x *RoutesList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1844,7 @@ func (x *RoutesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesList.ProtoReflect.Descriptor instead.
 func (*RoutesList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoutesList) GetTables() []*TableRoutes {
@@ -1930,7 +1869,7 @@ type TableRoutes struct {
 
 func (x *TableRoutes) Reset() {
 	*x = TableRoutes{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +1881,7 @@ func (x *TableRoutes) String() string {
 func (*TableRoutes) ProtoMessage() {}
 
 func (x *TableRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +1894,7 @@ func (x *TableRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoutes.ProtoReflect.Descriptor instead.
 func (*TableRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TableRoutes) GetTable() *Table {
@@ -1996,17 +1935,16 @@ type EarlierWrites struct {
 	Signed        []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                       // when their last writes were signed. These dates are barred once the rest has been forgotten
 	Forgotten     []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                 // the dates that are barred already: see BarsDate. Some may be of other names
 	// Only release 0.4 reads these three. Until the first two, its routers refuse every write to a table that lacks request IDs.
-	RetriesUntilMs int64           `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"`
-	CopiesUntilMs  int64           `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`
-	NewestUuidMs   uint64          `protobuf:"varint,9,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"` // the latest date of a UUIDv7 among their last writes
-	Rejected       *RejectedWrites `protobuf:"bytes,720,opt,name=rejected,proto3" json:"rejected,omitempty"`                              // before this table took requests. It is only sent to routers, and never stored
+	RetriesUntilMs int64  `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"`
+	CopiesUntilMs  int64  `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`
+	NewestUuidMs   uint64 `protobuf:"varint,9,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"` // the latest date of a UUIDv7 among their last writes
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EarlierWrites) Reset() {
 	*x = EarlierWrites{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +1956,7 @@ func (x *EarlierWrites) String() string {
 func (*EarlierWrites) ProtoMessage() {}
 
 func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +1969,7 @@ func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
 func (*EarlierWrites) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EarlierWrites) GetAllUntilMs() int64 {
@@ -2097,13 +2035,6 @@ func (x *EarlierWrites) GetNewestUuidMs() uint64 {
 	return 0
 }
 
-func (x *EarlierWrites) GetRejected() *RejectedWrites {
-	if x != nil {
-		return x.Rejected
-	}
-	return nil
-}
-
 type PartitionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"` // in hash order, without gaps or overlaps
@@ -2113,7 +2044,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2056,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2069,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -2157,7 +2088,7 @@ type TrustedDate struct {
 
 func (x *TrustedDate) Reset() {
 	*x = TrustedDate{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2100,7 @@ func (x *TrustedDate) String() string {
 func (*TrustedDate) ProtoMessage() {}
 
 func (x *TrustedDate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2113,7 @@ func (x *TrustedDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedDate.ProtoReflect.Descriptor instead.
 func (*TrustedDate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TrustedDate) GetUnixSeconds() int64 {
@@ -2208,7 +2139,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2151,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2164,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -2316,7 +2247,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2259,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2272,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -2442,7 +2373,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2385,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2398,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TableChange) GetName() string {
@@ -2523,7 +2454,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2466,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2479,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -2582,7 +2513,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2525,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2538,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupName) GetTable() string {
@@ -2636,7 +2567,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2579,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2592,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -2703,7 +2634,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2646,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2659,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Backup) GetId() string {
@@ -2808,7 +2739,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2751,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2764,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -2888,7 +2819,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2831,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2844,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2946,7 +2877,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +2889,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +2902,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -3048,7 +2979,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +2991,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3004,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -3156,7 +3087,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3099,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3112,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3259,7 +3190,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3202,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3215,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3317,7 +3248,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3260,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3273,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3362,7 +3293,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3305,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3318,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3435,7 +3366,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3378,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3391,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3649,7 +3580,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3592,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3605,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3806,7 +3737,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3749,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3762,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3860,7 +3791,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3803,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3816,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3927,7 +3858,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +3870,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +3883,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3986,7 +3917,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +3929,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +3942,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -4040,7 +3971,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +3983,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +3996,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4105,7 +4036,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4117,7 +4048,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4130,7 +4061,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4317,21 +4248,10 @@ const file_control_proto_rawDesc = "" +
 	"withHealth\"K\n" +
 	"\tTableList\x12*\n" +
 	"\x06tables\x18\x01 \x03(\v2\x12.heatsink.v1.TableR\x06tables\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xc0\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"*\n" +
 	"\n" +
 	"TableNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\x12B\n" +
-	"\brejected\x18\xd0\x05 \x03(\v2%.heatsink.v1.TableNames.RejectedEntryR\brejected\x1aX\n" +
-	"\rRejectedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.heatsink.v1.RejectedWritesR\x05value:\x028\x01\"\xb3\x01\n" +
-	"\x0eRejectedWrites\x12C\n" +
-	"\buntil_ms\x18\x01 \x03(\v2(.heatsink.v1.RejectedWrites.UntilMsEntryR\auntilMs\x12 \n" +
-	"\fall_until_ms\x18\x02 \x01(\x03R\n" +
-	"allUntilMs\x1a:\n" +
-	"\fUntilMsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\">\n" +
+	"\x05names\x18\x01 \x03(\tR\x05namesJ\x06\b\xd0\x05\x10\xd1\x05\">\n" +
 	"\n" +
 	"RoutesList\x120\n" +
 	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"\xb1\x01\n" +
@@ -4339,7 +4259,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
 	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\x12\x16\n" +
-	"\x06unsure\x18d \x01(\tR\x06unsure\"\xb6\x03\n" +
+	"\x06unsure\x18d \x01(\tR\x06unsure\"\x84\x03\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
@@ -4350,9 +4270,8 @@ const file_control_proto_rawDesc = "" +
 	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12(\n" +
 	"\x10retries_until_ms\x18\a \x01(\x03R\x0eretriesUntilMs\x12&\n" +
 	"\x0fcopies_until_ms\x18\b \x01(\x03R\rcopiesUntilMs\x12$\n" +
-	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMs\x128\n" +
-	"\brejected\x18\xd0\x05 \x01(\v2\x1b.heatsink.v1.RejectedWritesR\brejectedJ\x04\b\n" +
-	"\x10\v\"M\n" +
+	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMsJ\x04\b\n" +
+	"\x10\vJ\x06\b\xd0\x05\x10\xd1\x05\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
@@ -4607,7 +4526,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4631,90 +4550,87 @@ var file_control_proto_goTypes = []any{
 	(*ListTablesRequest)(nil),  // 19: heatsink.v1.ListTablesRequest
 	(*TableList)(nil),          // 20: heatsink.v1.TableList
 	(*TableNames)(nil),         // 21: heatsink.v1.TableNames
-	(*RejectedWrites)(nil),     // 22: heatsink.v1.RejectedWrites
-	(*RoutesList)(nil),         // 23: heatsink.v1.RoutesList
-	(*TableRoutes)(nil),        // 24: heatsink.v1.TableRoutes
-	(*EarlierWrites)(nil),      // 25: heatsink.v1.EarlierWrites
-	(*PartitionList)(nil),      // 26: heatsink.v1.PartitionList
-	(*TrustedDate)(nil),        // 27: heatsink.v1.TrustedDate
-	(*WatchRequest)(nil),       // 28: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 29: heatsink.v1.Changes
-	(*TableChange)(nil),        // 30: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 31: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 32: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 33: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 34: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 35: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 36: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 37: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 38: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 39: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 40: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 41: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 42: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 43: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 44: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 45: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 46: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 47: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 48: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 49: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 50: heatsink.v1.RelayedAnswer
-	nil,                        // 51: heatsink.v1.Table.TagsEntry
-	nil,                        // 52: heatsink.v1.TableUpdate.SetTagsEntry
-	nil,                        // 53: heatsink.v1.TableNames.RejectedEntry
-	nil,                        // 54: heatsink.v1.RejectedWrites.UntilMsEntry
-	(*KeyAttribute)(nil),       // 55: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 56: heatsink.v1.Index
-	(*Preparation)(nil),        // 57: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 58: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 59: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 60: heatsink.v1.Route
-	(*DateRange)(nil),          // 61: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 62: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 63: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 64: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 65: heatsink.v1.Revocations
-	(*Process)(nil),            // 66: heatsink.v1.Process
-	(*Traffic)(nil),            // 67: heatsink.v1.Traffic
-	(*Identity)(nil),           // 68: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 69: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 70: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 71: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 72: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 73: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 74: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 75: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 76: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 77: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 78: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 79: heatsink.v1.BackupSetList
-	(*History)(nil),            // 80: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 81: heatsink.v1.UpgradeStatus
+	(*RoutesList)(nil),         // 22: heatsink.v1.RoutesList
+	(*TableRoutes)(nil),        // 23: heatsink.v1.TableRoutes
+	(*EarlierWrites)(nil),      // 24: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),      // 25: heatsink.v1.PartitionList
+	(*TrustedDate)(nil),        // 26: heatsink.v1.TrustedDate
+	(*WatchRequest)(nil),       // 27: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 28: heatsink.v1.Changes
+	(*TableChange)(nil),        // 29: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 30: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 31: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 32: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 33: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 34: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 35: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 36: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 37: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 38: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 39: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 40: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 41: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 42: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 43: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 44: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 45: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 46: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 47: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 48: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 49: heatsink.v1.RelayedAnswer
+	nil,                        // 50: heatsink.v1.Table.TagsEntry
+	nil,                        // 51: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 52: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 53: heatsink.v1.Index
+	(*Preparation)(nil),        // 54: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 55: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 56: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 57: heatsink.v1.Route
+	(*DateRange)(nil),          // 58: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 59: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 60: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 61: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 62: heatsink.v1.Revocations
+	(*Process)(nil),            // 63: heatsink.v1.Process
+	(*Traffic)(nil),            // 64: heatsink.v1.Traffic
+	(*Identity)(nil),           // 65: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 66: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 67: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 68: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 69: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 70: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 71: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 72: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 73: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 74: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 75: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 76: heatsink.v1.BackupSetList
+	(*History)(nil),            // 77: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 78: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	55,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	55,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	52,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	52,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	51,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	56,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	50,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	53,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	57,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	54,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
 	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	58,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	38,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	55,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	37,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	59,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	56,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	56,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	53,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	55,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	55,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	56,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	52,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	52,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
@@ -4722,120 +4638,116 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	52,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	51,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	57,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	54,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
 	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	53,  // 35: heatsink.v1.TableNames.rejected:type_name -> heatsink.v1.TableNames.RejectedEntry
-	54,  // 36: heatsink.v1.RejectedWrites.until_ms:type_name -> heatsink.v1.RejectedWrites.UntilMsEntry
-	24,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,   // 38: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	60,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	25,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	61,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	61,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	22,  // 43: heatsink.v1.EarlierWrites.rejected:type_name -> heatsink.v1.RejectedWrites
-	62,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	30,  // 45: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	42,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 47: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 48: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	63,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	34,  // 50: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	32,  // 51: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	16,  // 52: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 53: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	64,  // 54: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 55: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 56: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	32,  // 57: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	34,  // 58: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	40,  // 59: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	39,  // 60: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	65,  // 61: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	44,  // 62: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 63: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	66,  // 64: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	67,  // 65: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15,  // 66: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	68,  // 67: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 68: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	22,  // 69: heatsink.v1.TableNames.RejectedEntry.value:type_name -> heatsink.v1.RejectedWrites
-	69,  // 70: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	70,  // 71: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	68,  // 72: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 73: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 74: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 75: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 76: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 77: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 78: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17,  // 79: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	28,  // 80: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	39,  // 81: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	71,  // 82: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	41,  // 83: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	31,  // 84: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	32,  // 85: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	35,  // 86: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	33,  // 87: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	37,  // 88: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	72,  // 89: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	72,  // 90: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	72,  // 91: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	72,  // 92: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	71,  // 93: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	73,  // 94: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	74,  // 95: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	45,  // 96: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	46,  // 97: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	47,  // 98: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	27,  // 99: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 100: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	47,  // 101: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	48,  // 102: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	49,  // 103: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	75,  // 104: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	76,  // 105: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	71,  // 106: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 107: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 108: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 109: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 110: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 111: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	23,  // 112: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	26,  // 113: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	29,  // 114: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	39,  // 115: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	42,  // 116: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	71,  // 117: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	34,  // 118: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	34,  // 119: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	36,  // 120: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	34,  // 121: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 122: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	77,  // 123: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	78,  // 124: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	79,  // 125: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	77,  // 126: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	43,  // 127: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	80,  // 128: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	81,  // 129: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	44,  // 130: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	71,  // 131: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	71,  // 132: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	71,  // 133: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 134: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	71,  // 135: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	71,  // 136: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	50,  // 137: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	104, // [104:138] is the sub-list for method output_type
-	70,  // [70:104] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	23,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	57,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	24,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	58,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	58,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	59,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	29,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	41,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	60,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	33,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	31,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	61,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	31,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	33,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	39,  // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	38,  // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	62,  // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	43,  // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	63,  // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	64,  // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15,  // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	65,  // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	66,  // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	67,  // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	65,  // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17,  // 75: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	27,  // 76: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	38,  // 77: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	68,  // 78: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	40,  // 79: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	30,  // 80: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	31,  // 81: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	34,  // 82: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	32,  // 83: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	36,  // 84: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	69,  // 85: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 86: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 87: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 88: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	68,  // 89: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	70,  // 90: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	71,  // 91: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	44,  // 92: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	45,  // 93: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	46,  // 94: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	26,  // 95: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 96: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	46,  // 97: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	47,  // 98: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	48,  // 99: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	72,  // 100: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	73,  // 101: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	68,  // 102: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 103: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 104: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 105: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 106: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 107: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 108: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25,  // 109: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	28,  // 110: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	38,  // 111: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	41,  // 112: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	68,  // 113: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	33,  // 114: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	33,  // 115: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	35,  // 116: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	33,  // 117: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 118: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	74,  // 119: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	75,  // 120: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	76,  // 121: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	74,  // 122: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	42,  // 123: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	77,  // 124: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	78,  // 125: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	43,  // 126: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	68,  // 127: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	68,  // 128: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	68,  // 129: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 130: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	68,  // 131: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	68,  // 132: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	49,  // 133: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	100, // [100:134] is the sub-list for method output_type
+	66,  // [66:100] is the sub-list for method input_type
+	66,  // [66:66] is the sub-list for extension type_name
+	66,  // [66:66] is the sub-list for extension extendee
+	0,   // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4858,7 +4770,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   50,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

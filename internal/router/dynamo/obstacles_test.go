@@ -1,0 +1,137 @@
+package dynamo
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/sigv4"
+	"heatsink/internal/rpc/wire"
+)
+
+func sdkAttempt(count string) []string {
+	return []string{sdkIDHeader, "call", sdkCountHeader, "attempt=" + count + "; max=3"}
+}
+
+// writesTo returns each kind of write of one item that has only a pk, by its name in a test. Transactions' names begin with their call's.
+func writesTo(table string) map[string]string {
+	item := `'Item':{'pk':{'S':'bob'}}`
+	put := `{'TableName':'` + table + `',` + item + `}`
+	return map[string]string{
+		"PutItem":                         put,
+		"DeleteItem":                      `{'TableName':'` + table + `','Key':{'pk':{'S':'bob'}}}`,
+		"BatchWriteItem":                  `{'RequestItems':{'` + table + `':[{'PutRequest':{` + item + `}}]}}`,
+		"TransactWriteItems":              `{'TransactItems':[{'Put':` + put + `}]}`,
+		"TransactWriteItems with a token": `{'ClientRequestToken':'mine','TransactItems':[{'Put':` + put + `}]}`,
+	}
+}
+
+// Nothing stops a held attempt from writing once the obstacle is gone. So no application may have been told that there was none, or that it failed.
+func TestAnObstacleIsNoProofThatAWriteHadNoEffect(t *testing.T) {
+	const reminder = "This attempt had no effect; an earlier one may have"
+	for name, o := range map[string]struct {
+		table, kind string
+		client      func(*door) *door
+	}{
+		"a missing table": {"cups", "ResourceNotFoundException", func(d *door) *door { return d }},
+		"a misfit":        {"bags", "ValidationException", func(d *door) *door { return d }},
+		"a denied key":    {"players", "AccessDeniedException", func(d *door) *door { return d.as(&wire.AccessKey{Tables: []string{"bags"}, Write: true}) }},
+		"a revoked key": {"players", "UnrecognizedClientException", func(d *door) *door {
+			d.signer = sigv4.NewSigner("revoked", "a secret")
+			return d
+		}},
+	} {
+		for write, body := range writesTo(o.table) {
+			t.Run(name+", "+write, func(t *testing.T) {
+				d, kind := o.client(openDoor(t)), o.kind
+				call, _, _ := strings.Cut(write, " ")
+				if o.table == "bags" && call == "TransactWriteItems" {
+					kind = "TransactionCanceledException"
+				}
+				if first := d.call(call, body, sdkAttempt("1")...).fails(400, kind, ""); strings.Contains(first.body, reminder) {
+					t.Errorf("a first attempt has none before it, and got %s", first.body)
+				}
+				d.call(call, body, ownIDHeader, "mine").fails(400, kind, reminder)
+				for _, retry := range [][]string{sdkAttempt("2"), append(sdkAttempt("3"), ownIDHeader, "mine"), {phpIDHeader, "call", phpCountHeader, "1/0"}} {
+					d.call(call, body, retry...).fails(500, "InternalServerError", kind).has("X-Heatsink-Outcome", "unknown")
+				}
+			})
+		}
+	}
+}
+
+func TestARetryIsRejectedIfNoAttemptCouldHaveWritten(t *testing.T) {
+	d := openDoor(t)
+	d.call("GetItem", `{'TableName':'cups','Key':{'pk':{'S':'bob'}}}`, sdkAttempt("2")...).fails(400, "ResourceNotFoundException", "")
+	d.call("GetItem", `{'TableName':'bags','Key':{'pk':{'S':'bob'}}}`, sdkAttempt("2")...).fails(400, "ValidationException", "")
+	d.call("UpdateItem", `{`+ann+`,'UpdateExpression':'SET SET'}`, sdkAttempt("2")...).fails(400, "ValidationException", "")
+}
+
+func TestAnSDKsRetryOfATransactionIsRejectedOnceAnotherTableBarsIt(t *testing.T) {
+	withObstacles(t, func(d *door, obstruct func() func()) {
+		d.call("PutItem", putAnn).is(`{}`)
+		undo := obstruct()
+		if rejected := d.call("TransactWriteItems", firstPurchase, sdkAttempt("2")...); rejected.status != 400 || strings.Contains(rejected.body, "earlier") {
+			d.t.Errorf("got %d %s", rejected.status, rejected.body)
+		}
+		undo()
+		d.skew = -time.Second
+		d.call("TransactWriteItems", firstPurchase, sdkAttempt("1")...)
+		d.call("GetItem", getAnn).is(`{'Item':{'pk':{'S':'ann'},'gold':{'N':'1'}}}`)
+	})
+}
+
+func TestAnSDKsRetryOfACommitGetsItThoughItMeetsAnObstacle(t *testing.T) {
+	withObstacles(t, func(d *door, obstruct func() func()) {
+		d.call("PutItem", putAnn).is(`{}`)
+		d.call("TransactWriteItems", firstPurchase, sdkAttempt("1")...).is(`{}`)
+		obstruct()
+		d.call("TransactWriteItems", firstPurchase, sdkAttempt("2")...).is(`{}`)
+	})
+}
+
+func TestBarsInAMisfitsOwnTableRuleNothingOut(t *testing.T) {
+	both := actions(`{'Put':{'TableName':'bags','Item':{'pk':{'S':'ann'}}}}`, giveSword)
+	d := openDoor(t)
+	for _, count := range []string{"2", "3"} { // the last finds a cancellation on record
+		d.call("TransactWriteItems", both, sdkAttempt(count)...).fails(500, "InternalServerError", "[ValidationError, None]")
+	}
+}
+
+func TestAnSDKsRetryOfABatchLeavesNoObstructedItemUnprocessed(t *testing.T) {
+	withObstacles(t, func(d *door, obstruct func() func()) {
+		d.call("BatchWriteItem", twoTables, sdkAttempt("1")...).is(`{'UnprocessedItems':{}}`)
+		obstruct()
+		d.call("BatchWriteItem", twoTables, sdkAttempt("2")...).fails(500, "InternalServerError", "obstacle")
+	})
+	t.Run("deleted meanwhile", func(t *testing.T) {
+		d := openDoor(t)
+		d.interceptWith(func(r *wire.Request) *wire.Reply {
+			if r.Hash != hashOf("bob") {
+				return nil
+			}
+			delete(d.tables, "bags")
+			return &wire.Reply{Status: wire.Reply_NO_TABLE}
+		})
+		d.call("BatchWriteItem", twoTables, sdkAttempt("2")...).fails(500, "InternalServerError", "ResourceNotFoundException")
+	})
+}
+
+// A leader logs only so many bars that no budget pays for.
+func TestEveryMisfitOfAFloodCanBeRejected(t *testing.T) {
+	d := openDoor(t)
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if r.BarUnpaid {
+			return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}
+		}
+		return nil
+	})
+	for write, body := range writesTo("bags") {
+		call, _, _ := strings.Cut(write, " ")
+		for _, headers := range [][]string{sdkAttempt("1"), {ownIDHeader, "mine"}} {
+			if got := d.call(call, body, headers...); got.status != 400 {
+				t.Errorf("%s: got %d %s", write, got.status, got.body)
+			}
+		}
+	}
+}
