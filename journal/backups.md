@@ -36,7 +36,7 @@ So files get random names, each attempt writes its own manifest, and one commit 
 
 Progress is not saved, so an election in control starts the job over. That is the cost of simplicity that we are least sure of: at the default pace, a terabyte on six nodes takes three hours.
 
-No job fails for good. A store that is down, a folder that isn't shared and a damaged file all look alike: the job waits and says why, and deleting it gives up.
+No job fails for good, but for [three later exceptions](backup-writers.md): a founding of the catalog, a file that is lost once sealed, and a restore whose backup is deleted. A store that is down, a folder that isn't shared and a damaged file all look alike: the job waits and says why, and deleting it gives up.
 DynamoDB makes a table whose restore fails vanish. That would leave an operator nothing to read, and would throw away hours of loading for one file that can be put back.
 
 ## Restoring

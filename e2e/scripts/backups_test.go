@@ -70,6 +70,10 @@ func TestNoLongerSetDeletedDuringRestore(t *testing.T) {
 	replay(t, "backups/set_deleted_during_restore.py")
 }
 
+func TestRestoreAllEndsIfItsSetIsDeleted(t *testing.T) {
+	replay(t, "backups/restore_waits_for_a_deleted_backup.py")
+}
+
 func TestNoLongerSetOmitsATableNotTakenBack(t *testing.T) {
 	replay(t, "backups/set_omits_a_table_not_taken_back.py")
 }

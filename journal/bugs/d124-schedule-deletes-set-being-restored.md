@@ -21,4 +21,4 @@ It is a limit, and not fixed. A delay before deletion only moves it, since a lon
 
 Such a restore used to name a missing file and retry for ever. It now says that its backup was deleted, asks nothing more of the nodes, and `restore-all` ends at once. It goes by the tombstone together with a missing file, since a mirror of the store has tombstones for backups that it still holds.
 
-**Test.** `TestARestoreThatCannotAnnounceItselfStopsIfItsBackupIsDeleted` replaces the marked test.
+**Test.** `TestARestoreThatCannotAnnounceItselfStopsIfItsBackupIsDeleted` replaces the marked test. `TestRestoreAllEndsIfItsSetIsDeleted` plays it on real processes.

@@ -104,6 +104,9 @@ func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *resto
 		case restore.SourceBackupArn != member.BackupArn || !restore.WithSettings:
 			return errTaken
 		case table.TableStatus != "CREATING" && !slices.Contains(table.GlobalSecondaryIndexes, indexStatus{"CREATING"}):
+			if restore.Problem != "" { // it refuses writes for now
+				fmt.Fprintf(os.Stderr, "%s: %s\n", harmless(member.TableName), harmless(restore.Problem))
+			}
 			return nil
 		default:
 			seen = true

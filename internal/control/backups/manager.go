@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"heatsink/internal/backup/archive"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
@@ -188,7 +190,7 @@ func (m *Manager) note(job *wire.BackupJob, err error) {
 		r.problemSince = time.Now()
 		slog.Warn("work on a backup is held up", "backup", job.Backup.Id, "table", job.Backup.Table.Name, "stage", job.Stage, "err", err)
 	}
-	r.problem = err.Error()
+	r.problem = status.Convert(err).Message()
 }
 
 // Problem says what holds up a job. That of a restore has its table's ID.
