@@ -39,6 +39,9 @@ func (c *History) Run(ctx context.Context) error {
 		if h.EventsOmitted > 0 {
 			p.line(`%d more events aren't listed. Control's log has every move, and "heatsink splits" a table's latest splits and merges.`, h.EventsOmitted)
 		}
+		if h.EventsUnattributed > 0 {
+			p.line("The cluster had %d other events whose tables weren't recorded.", h.EventsUnattributed)
+		}
 	})
 }
 

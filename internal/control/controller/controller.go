@@ -105,6 +105,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
+	s.history.allows = s.Levels.allows
 	s.tables = newTableSet(s.out, s.changes)
 	s.leftovers = &leftovers{dropOrder: s.tables.dropOrder, nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{

@@ -10,6 +10,7 @@ import (
 
 	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// A minute keeps its minuteTop worst tables, busiest tables and hottest keys, and its first minuteEvents
 	// events of each kind, so that a rebuild's moves don't crowd out a split. That is under 20 KB with names of 64 bytes.
 	minuteTop, minuteEvents = 20, 12
+	// It counts the other events for each of omittedTop tables.
+	omittedTop = 100
 	// saveEvery is how much of the history can be lost with the elected process.
 	saveEvery = 5 * time.Second
 	// An answer has answerTop tables of each sort and keys, and the latest answerEvents events.
@@ -36,7 +39,8 @@ type history struct {
 	savedAt time.Duration
 	before  *wire.Traffic // of the minute before, calm or not
 
-	out *outbox
+	allows func(level.Level) bool
+	out    *outbox
 }
 
 func newHistory(out *outbox) *history {
@@ -104,10 +108,33 @@ func (h *history) note(kind wire.Event_Kind, table, format string, args ...any) 
 		}
 	}
 	if h.unsaved = true; alike == minuteEvents {
-		h.open.EventsOmitted++
+		h.omit(wire.OwnerOf(table))
 	} else {
 		h.open.Events = append(h.open.Events, &wire.Event{Kind: kind, Time: h.date, Table: table, Text: fmt.Sprintf(format, args...)})
 	}
+}
+
+func (h *history) omit(table string) {
+	m := h.open
+	m.EventsOmitted++
+	if _, counted := m.OmittedByTable[table]; counted || len(m.OmittedByTable) < omittedTop && h.allows(level.OmittedEvents) {
+		if m.OmittedByTable == nil {
+			m.OmittedByTable = map[string]uint32{}
+		}
+		m.OmittedByTable[table]++
+	}
+}
+
+// omittedOf returns how many of a minute's omitted events would be listed for a table, or for all if that is "", and how many more might be.
+func omittedOf(m *wire.Minute, table string) (own, unattributed uint32) {
+	if table == "" {
+		return m.EventsOmitted, 0
+	}
+	unattributed = m.EventsOmitted
+	for _, n := range m.OmittedByTable {
+		unattributed -= n
+	}
+	return m.OmittedByTable[table] + m.OmittedByTable[""], unattributed
 }
 
 func (h *history) describe(request *wire.HistoryRequest) *wire.History {
@@ -127,7 +154,9 @@ func (h *history) describe(request *wire.HistoryRequest) *wire.History {
 		if request.From < start+60 && start < request.Until {
 			sum.Add(part, 1)
 			answer.Sum.Events = append(answer.Sum.Events, events...)
-			answer.Sum.EventsOmitted += m.EventsOmitted
+			own, unattributed := omittedOf(m, request.Table)
+			answer.Sum.EventsOmitted += own
+			answer.EventsUnattributed += unattributed
 		}
 	}
 	extra := max(0, len(answer.Sum.Events)-answerEvents)

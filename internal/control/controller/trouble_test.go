@@ -104,6 +104,36 @@ func TestCalmTrafficWritesNothingAndAStormIsBounded(t *testing.T) {
 	}
 }
 
+func TestATablesHistoryCountsOnlyItsOwnOmittedEvents(t *testing.T) {
+	w, date := datedWorld(t, 3)
+	split := func(table string, times int) {
+		for range times {
+			w.history.note(wire.Event_SPLIT, table, "split")
+		}
+	}
+	want := func(table string, omitted, unattributed uint32) {
+		t.Helper()
+		h := w.DescribeHistory(&wire.HistoryRequest{From: *date, Until: *date + 1, Table: table})
+		if h.Sum.EventsOmitted != omitted || h.EventsUnattributed != unattributed {
+			t.Errorf("for %q, %d events are omitted and %d unattributed; want %d and %d", table, h.Sum.EventsOmitted, h.EventsUnattributed, omitted, unattributed)
+		}
+	}
+	split("busy", minuteEvents+30)
+	split(wire.HiddenName("crowded-out", "index"), 2)
+	w.run(saveEvery + time.Second)
+	w.failOver()
+	w.run(time.Second)
+	want("", 32, 0)
+	want("busy", 30, 0)
+	want("crowded-out", 2, 0)
+	want("idle", 0, 0)
+
+	for i := range omittedTop + 3 {
+		split(fmt.Sprint("t", i), 1)
+	}
+	want("idle", 0, 5)
+}
+
 func TestAnOutageThatNoClientMeetsIsShownAndRemembered(t *testing.T) {
 	w, _ := datedWorld(t, 3)
 	w.activeTable("idle", 250)

@@ -83,7 +83,9 @@ type History struct {
 	Traffic       Traffic // in requests
 	Events        []Event // oldest first
 	EventsOmitted uint32
-	Minutes       []Minute // of the whole day, not only of the period
+	// With OnlyTable: the events that were left out with no record of their table. Any of them may be this one's.
+	EventsUnattributed uint32
+	Minutes            []Minute // of the whole day, not only of the period
 }
 
 // An Event is something that was done, or befell a member.
@@ -111,7 +113,7 @@ func (c calls) describeHistory(ctx context.Context, scope dynamo.Scope, in *Peri
 	}
 	shown := History{
 		From: from, Until: until, Traffic: showTraffic(h.Sum.GetTraffic(), scope.Caller),
-		Events: []Event{}, EventsOmitted: h.Sum.GetEventsOmitted(), Minutes: []Minute{},
+		Events: []Event{}, EventsOmitted: h.Sum.GetEventsOmitted(), EventsUnattributed: h.EventsUnattributed, Minutes: []Minute{},
 	}
 	for _, e := range h.Sum.GetEvents() {
 		shown.Events = append(shown.Events, Event{e.Time, strings.ToLower(e.Kind.String()), e.Table, e.Text})

@@ -44,8 +44,9 @@ function timeline(past, link, first, step, length) {
   ];
 }
 
-const events = ({ Events, EventsOmitted }) =>
-  card("What was done", EventsOmitted ? `the latest first; ${count(EventsOmitted)} more aren't listed` : "the latest first",
+const events = ({ Events, EventsOmitted, EventsUnattributed }) =>
+  card("What was done", ["the latest first", EventsOmitted && `${count(EventsOmitted)} more aren't listed`,
+    EventsUnattributed && `the tables of ${count(EventsUnattributed)} others weren't recorded`].filter(Boolean).join("; "),
     grid(Events.toReversed(), "Nothing split, merged or moved.",
       ["When", "plain", event => moment(event.Time)],
       ["Table", "plain", event => event.Table && tableLink(event.Table)],
