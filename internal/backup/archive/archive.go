@@ -4,7 +4,7 @@
 //	data/ID/NAME      the manifest, and the files of items and of request IDs that it lists
 //	sets/ID           the summary of a wire.BackupSet, whose list is under data/ID
 //	restoring/DATE    random bytes, which change while a cluster restores from the scheduled set of that date
-//	restores/ID.JOB   empty, and written anew each minute while a cluster restores that backup
+//	restores/ID.JOB   random bytes, which change each minute while a cluster restores that backup
 //	deleted/ID        empty: the backup has been deleted, whatever a late writer does
 //	USED              empty: a backup has been published here
 //
@@ -27,7 +27,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -249,20 +248,6 @@ func (a *Archive) deleteIfOrphaned(ctx context.Context, name *wire.BackupName) e
 		return err
 	}
 	return a.bucket.Delete(ctx, summaryName(name))
-}
-
-// Ended returns a date, in Unix milliseconds, by which a published backup had copied its last item, or zero if it can't tell.
-// No backup records that, so it is the store's date for the summary. A copy of the archive may show a later one.
-func (a *Archive) Ended(ctx context.Context, backup *wire.Backup) (int64, error) {
-	modified, err := a.bucket.Modified(ctx, summaryName(backup.FullName()))
-	if err != nil {
-		return 0, err
-	}
-	ms := modified.Add(time.Second).UnixMilli() // S3 rounds down
-	if ms < backup.CreatedMs {                  // the store's clock is behind, by who knows how much
-		return 0, nil
-	}
-	return ms, nil
 }
 
 // Manifest returns a sealed backup's manifest, having seen that every file is there. It doesn't read them.

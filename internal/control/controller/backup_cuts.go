@@ -6,11 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // cutNumbers issues the numbers of cuts. None is issued twice, even by an old copy of the catalog.
@@ -49,28 +45,22 @@ type BackupCuts struct {
 	backups *Backups
 	sets    *BackupSets
 	tables  *tableSet
-	levels  *Levels
 	out     *outbox
 }
 
 // Take returns the cut of a job that is writing, which is nil until the cluster's level allows one. A table has one cut of its own
 // at a time, so the job may first have to wait for another, which is then returned. All that have waited share the next cut.
 func (b *BackupCuts) Take(now time.Duration, job *wire.BackupJob) (cut *wire.Cut, ahead *wire.BackupJob, _ error) {
-	if !b.backups.current(job) {
+	if !b.backups.current(job) || b.backups.jobs[job.Id].Failed() {
 		return nil, nil, errJobOver
 	}
 	if cut := b.backups.jobs[job.Id].Cut; cut != nil {
 		return cut, nil, nil
 	}
-	if err := b.levels.Require(now, level.BackupCuts); status.Code(err) == codes.Unavailable {
-		return nil, nil, err
-	} else if err != nil {
-		return nil, nil, nil
-	}
 	var waiting []*wire.BackupJob
 	for _, other := range b.backups.jobs {
 		switch {
-		case other.Stage != wire.BackupJob_WRITING || other.Backup.Table.Id != job.Backup.Table.Id:
+		case other.Stage != wire.BackupJob_WRITING || other.Failed() || other.Backup.Table.Id != job.Backup.Table.Id:
 		case other.Cut == nil:
 			waiting = append(waiting, other)
 		case other.Cut.Scope == wire.Cut_TABLE:
@@ -91,18 +81,6 @@ func (b *BackupCuts) Lose(job *wire.BackupJob, cut *wire.Cut) {
 	} else if b.backups.current(job) {
 		b.backups.startAt(job.Id, nil)
 	}
-}
-
-// Rewrite sends a sealed backup back to the start. A set's member must still be copied at the set's cut.
-func (b *BackupCuts) Rewrite(job *wire.BackupJob) {
-	if !b.backups.current(job) {
-		return
-	}
-	again := &wire.BackupJob{Id: job.Id, Backup: job.Backup, By: job.By}
-	if cut := b.sets.record.Cut; job.By == setsKey && cut != 0 {
-		again.Cut = &wire.Cut{Scope: wire.Cut_SET, Number: cut}
-	}
-	b.backups.save(again)
 }
 
 // SetStalled names the jobs that have got nowhere for so long that their cuts are no longer worth the room that they take.

@@ -366,28 +366,6 @@ func TestAnEmptyCatalogWithOtherSecretsOverwritesNothing(t *testing.T) {
 	w.wantRoutersToGet("first", "later")
 }
 
-// K6.
-func TestAnOldCatalogCarriesOnTheBackupsThatItHasMissed(t *testing.T) {
-	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
-		w.activeTable("players", 1)
-		set := &wire.BackupSet{Id: "set", Status: wire.BackupSet_CREATING}
-		var jobs map[uint64]*wire.BackupJob
-		missing(func() {
-			_, err := answer(w, w.origin(), func() (*wire.Backup, error) {
-				wantCode(w.t, "beginning a set", w.BackupSets.Begin(w.clock, set), codes.OK)
-				wantCode(w.t, "its first member", w.BackupSets.Start(w.call(), set, &wire.BackupSetMember{Table: "players", Backup: "member"}), codes.OK)
-				return w.Backups.Create(w.call(), "", "players", &wire.Backup{Id: "single"})
-			})
-			wantCode(w.t, "beginning a backup", err, codes.OK)
-			jobs = maps.Clone(w.Backups.jobs)
-		})
-		w.run(2 * silence)
-		if !maps.EqualFunc(jobs, w.Backups.jobs, (*wire.BackupJob).EqualVT) || !w.BackupSets.IsCurrent(set) {
-			w.t.Errorf("the jobs were %v, and are %v; the set is %v", jobs, w.Backups.jobs, w.BackupSets.Current())
-		}
-	})
-}
-
 // K17, for a write.
 func TestATableRefusesItsPredecessorsWritesFromAFastClockAfterAnOldCatalog(t *testing.T) {
 	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
@@ -587,25 +565,6 @@ func TestARouterThatCallsAfterThreeEmptyNodesStillShowsThatAClusterIsNotNew(t *t
 	wantCode(t, "describing it", err, codes.Unavailable)
 }
 
-// D221.
-func TestACopyOfTheNodesDoesNotTakeOverTheOriginalsJobsOnASet(t *testing.T) {
-	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
-		w.activeTable("players", 1)
-		w.BackupSets.NoteControls([]string{"original"})
-		var set *wire.BackupSet
-		missing(func() {
-			set = w.beginSet("set")
-			wantCode(w.t, "its first member", w.BackupSets.Start(w.call(), set, &wire.BackupSetMember{Table: "players", Backup: "member"}), codes.OK)
-			w.run(time.Second)
-		})
-		w.BackupSets.NoteControls([]string{"copy"})
-		w.run(2 * silence)
-		if jobs := w.BackupSets.Jobs(); len(jobs) > 0 || !w.BackupSets.IsCurrent(set) || !w.BackupSets.Moved() {
-			w.t.Errorf("the jobs are %v, and the set is %v", jobs, w.BackupSets.record)
-		}
-	})
-}
-
 // H141.
 func TestAnOldCatalogCatchesUpWithoutTheLargestOfUnevenZones(t *testing.T) {
 	for _, zones := range []string{"aabc", "aaaaaaaabc", "aaaaaaaabbc", "aaaabbcc"} {
@@ -626,23 +585,19 @@ func TestAnOldCatalogCatchesUpWithoutTheLargestOfUnevenZones(t *testing.T) {
 }
 
 // D222.
-func TestAChangeThatIsPendingAsTheUpgradeIsFinishedIsKept(t *testing.T) {
+func TestAChangeThatRelease03LeftPendingIsKept(t *testing.T) {
 	for _, deletes := range []bool{false, true} {
-		w := newWorld(t, 0)
-		w.cfg.Level = level.NewGate(level.Escrow - 1)
-		w.goBack(map[string][]byte{})
-		w.join(3)
+		w := newWorldWithoutEscrow(t, 3)
 		w.activeTable("players", 1)
 		w.losing(func() {
 			w.deliver = func(c Command) bool { return c.Op.GetConfigure() == nil }
 			if w.must(w.askToUpdate(budgets(2))); deletes {
 				w.must(w.askToDelete(w.origin()))
 			}
-			if w.Escrow.inUse() {
-				t.Fatal("the upgrade is finished already")
-			}
-			_, err := answer(w, w.origin(), func() (any, error) { w.Levels.raise(level.Escrow); return nil, nil })
-			wantCode(t, "finishing the upgrade", err, codes.OK)
+			w.round()
+			w.cfg.EscrowKey = new([32]byte)
+			w.failOver()
+			w.run(silence + time.Second)
 			w.deliver = nil
 		})
 		if _, err := w.DescribeTable("players"); deletes {

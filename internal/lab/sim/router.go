@@ -58,7 +58,6 @@ func (r *router) pause() (resume func()) {
 func newRouter(w *world, index int) *router {
 	r := &router{host: newHost(fmt.Sprint("r", index), w.RouterLink), w: w, shedder: heat.NewShedder(w.rng.Float64), tables: map[*table]*routing.Table{}}
 	r.core = routing.New(r, r.shedder, rand.New(rand.NewPCG(w.id(), 0)))
-	r.core.Transactions.Gate = w.level
 	w.every(func() time.Duration { return reportEvery }, func() bool { r.report(); return !r.dead })
 	return r
 }
@@ -128,7 +127,7 @@ func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answ
 	r.setAlarm()
 }
 
-// shed refuses a request as package dynamo does: at once, unless it is a write that may be a retry.
+// shed refuses a request as package dynamo does: at once, unless it is a write that has an ID.
 func (r caller) shed(t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if !req.MayRepeat {
 		answer(routing.Shed())
