@@ -507,13 +507,14 @@ func (x *Process) GetSilentMs() uint64 {
 
 // A Minute is a record of the catalog. Only one in which something happened is kept.
 type Minute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"` // seconds since 1970
-	Traffic       *Traffic               `protobuf:"bytes,2,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	Events        []*Event               `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
-	EventsOmitted uint32                 `protobuf:"varint,4,opt,name=events_omitted,json=eventsOmitted,proto3" json:"events_omitted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Start          int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"` // seconds since 1970
+	Traffic        *Traffic               `protobuf:"bytes,2,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Events         []*Event               `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	EventsOmitted  uint32                 `protobuf:"varint,4,opt,name=events_omitted,json=eventsOmitted,proto3" json:"events_omitted,omitempty"`                                                                                // in all
+	OmittedByTable map[string]uint32      `protobuf:"bytes,5,rep,name=omitted_by_table,json=omittedByTable,proto3" json:"omitted_by_table,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // some or all of those. Members' are under ""
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Minute) Reset() {
@@ -572,6 +573,13 @@ func (x *Minute) GetEventsOmitted() uint32 {
 		return x.EventsOmitted
 	}
 	return 0
+}
+
+func (x *Minute) GetOmittedByTable() map[string]uint32 {
+	if x != nil {
+		return x.OmittedByTable
+	}
+	return nil
 }
 
 type Event struct {
@@ -704,11 +712,12 @@ func (x *HistoryRequest) GetTable() string {
 }
 
 type History struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sum           *Minute                `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`         // of the minutes asked for
-	Minutes       []*MinuteTotals        `protobuf:"bytes,2,rep,name=minutes,proto3" json:"minutes,omitempty"` // of all that are kept, oldest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Sum                *Minute                `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`                                                          // of the minutes asked for
+	Minutes            []*MinuteTotals        `protobuf:"bytes,2,rep,name=minutes,proto3" json:"minutes,omitempty"`                                                  // of all that are kept, oldest first
+	EventsUnattributed uint32                 `protobuf:"varint,3,opt,name=events_unattributed,json=eventsUnattributed,proto3" json:"events_unattributed,omitempty"` // if one table was asked for: the omitted events that may be any table's
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -753,6 +762,13 @@ func (x *History) GetMinutes() []*MinuteTotals {
 		return x.Minutes
 	}
 	return nil
+}
+
+func (x *History) GetEventsUnattributed() uint32 {
+	if x != nil {
+		return x.EventsUnattributed
+	}
+	return 0
 }
 
 type MinuteTotals struct {
@@ -857,12 +873,16 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06ROUTER\x10\x00\x12\v\n" +
-	"\aCONTROL\x10\x01\"\xa1\x01\n" +
+	"\aCONTROL\x10\x01\"\xb7\x02\n" +
 	"\x06Minute\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12.\n" +
 	"\atraffic\x18\x02 \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12*\n" +
 	"\x06events\x18\x03 \x03(\v2\x12.heatsink.v1.EventR\x06events\x12%\n" +
-	"\x0eevents_omitted\x18\x04 \x01(\rR\reventsOmitted\"\xa6\x01\n" +
+	"\x0eevents_omitted\x18\x04 \x01(\rR\reventsOmitted\x12Q\n" +
+	"\x10omitted_by_table\x18\x05 \x03(\v2'.heatsink.v1.Minute.OmittedByTableEntryR\x0eomittedByTable\x1aA\n" +
+	"\x13OmittedByTableEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa6\x01\n" +
 	"\x05Event\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.heatsink.v1.Event.KindR\x04kind\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -877,10 +897,11 @@ const file_traffic_proto_rawDesc = "" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\tR\x05table\"e\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\"\x96\x01\n" +
 	"\aHistory\x12%\n" +
 	"\x03sum\x18\x01 \x01(\v2\x13.heatsink.v1.MinuteR\x03sum\x123\n" +
-	"\aminutes\x18\x02 \x03(\v2\x19.heatsink.v1.MinuteTotalsR\aminutes\"X\n" +
+	"\aminutes\x18\x02 \x03(\v2\x19.heatsink.v1.MinuteTotalsR\aminutes\x12/\n" +
+	"\x13events_unattributed\x18\x03 \x01(\rR\x12eventsUnattributed\"X\n" +
 	"\fMinuteTotals\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\x01R\boutcomes\x12\x16\n" +
@@ -899,7 +920,7 @@ func file_traffic_proto_rawDescGZIP() []byte {
 }
 
 var file_traffic_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_traffic_proto_goTypes = []any{
 	(Process_Role)(0),      // 0: heatsink.v1.Process.Role
 	(Event_Kind)(0),        // 1: heatsink.v1.Event.Kind
@@ -913,7 +934,8 @@ var file_traffic_proto_goTypes = []any{
 	(*HistoryRequest)(nil), // 9: heatsink.v1.HistoryRequest
 	(*History)(nil),        // 10: heatsink.v1.History
 	(*MinuteTotals)(nil),   // 11: heatsink.v1.MinuteTotals
-	(*Levels)(nil),         // 12: heatsink.v1.Levels
+	nil,                    // 12: heatsink.v1.Minute.OmittedByTableEntry
+	(*Levels)(nil),         // 13: heatsink.v1.Levels
 }
 var file_traffic_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Traffic.tables:type_name -> heatsink.v1.TableTraffic
@@ -921,17 +943,18 @@ var file_traffic_proto_depIdxs = []int32{
 	6,  // 2: heatsink.v1.MemberReport.member:type_name -> heatsink.v1.Process
 	2,  // 3: heatsink.v1.MemberReport.traffic:type_name -> heatsink.v1.Traffic
 	0,  // 4: heatsink.v1.Process.role:type_name -> heatsink.v1.Process.Role
-	12, // 5: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
+	13, // 5: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
 	2,  // 6: heatsink.v1.Minute.traffic:type_name -> heatsink.v1.Traffic
 	8,  // 7: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
-	1,  // 8: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
-	7,  // 9: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
-	11, // 10: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 8: heatsink.v1.Minute.omitted_by_table:type_name -> heatsink.v1.Minute.OmittedByTableEntry
+	1,  // 9: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
+	7,  // 10: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
+	11, // 11: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_traffic_proto_init() }
@@ -946,7 +969,7 @@ func file_traffic_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_traffic_proto_rawDesc), len(file_traffic_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
