@@ -34,6 +34,8 @@ const (
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
 	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
+	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
+
 	latest Level = 5
 )
 
@@ -41,6 +43,8 @@ const (
 // "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
 	5: {
+		"Minute.omitted_by_table",
+
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},
