@@ -63,6 +63,7 @@ wrong answers don't suffer from that. Latencies do.
 - [storage](storage.md): one Pebble, and a disk that misbehaves
 - [ring](ring.md): a log of our own, and why a crash still loses only a suffix
 - [separated-values](separated-values.md): writing each byte 8 times, not 28
+- [history-on-disk](history-on-disk.md): a history of changes needs its own tree, since a deeper one halves refills
 - [background-work](background-work.md): one budget for censuses, snapshots, backups and large writes (H37)
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
@@ -74,8 +75,10 @@ wrong answers don't suffer from that. Latencies do.
 - [checking-every-throttle](checking-every-throttle.md): asking the leader before any write is throttled, and what that costs bystanders
 - [request-ids](request-ids.md): remembering every write for ten minutes
 - [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
+- [imports](imports.md): an import makes its own table, and each run fences the ones before it (K11)
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [restored-tables](restored-tables.md): request IDs that travel with their items, and one rule for a table that lacks some (K19, D280, H87, H184)
+- [backup-writers](backup-writers.md): who may write and delete in a store that a copy of the cluster shares (K12, D341)
 - [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions
 - [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete
 - [deletion-protection](deletion-protection.md): one check at control, and the ways in which the setting could be lost

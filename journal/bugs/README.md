@@ -2,6 +2,19 @@
 
 One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../../docs/known-issues.md) say how to avoid those that are open.
 
+A label's letter is the kind of harm that was first seen, and its number only tells it from others:
+
+| letter | stands for |
+|---|---|
+| D | **data** that is lost, or a wrong answer |
+| H | a **hang** or a crash, or a majority that doesn't serve |
+| F | **fairness**: bystanders that are refused or wait, budgets and overload |
+| S | **security** |
+| K | a **known** issue of 0.3 that had no label yet, of any kind. No new bug gets this letter |
+
+The numbers have gaps, and two letters can share one. A label such as P60 is no bug, but a promise that [the independent check](../../e2e/promises/verdicts.go) numbers.
+The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade` is the last commit that has the others: `git show 539f7ade:experiments/…` prints one.
+
 **Lost data and wrong answers**
 
 | | what happened | state |
@@ -267,9 +280,16 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F97](f97-expiry-is-late-after-a-power-cut.md) | items expire late after every machine has rebooted | open |
 | [H112](h112-an-exact-date-is-outvoted.md) | expiry stays late though one node's machine has timed the outage | fixed |
 | [D107](d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |
-| [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
-| [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
-| [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
+| [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | a limit |
+| [D341](d341-a-deposed-publisher-deletes-files.md) | a deposed control process could destroy a backup that its successor had written again | fixed |
+| [D342](d342-slow-store-clock-deletes-a-backup.md) | if the store's clock was slow, a backup could be deleted under another cluster's restore | fixed |
+| [D343](d343-a-set-is-complete-without-a-backup.md) | a set was still listed as complete once one of its backups had been deleted | fixed |
+| [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | fixed |
+| [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | fixed |
+| [D350](d350-unfinished-export-is-imported.md) | half of an unfinished export was imported, with exit status 0 | fixed |
+| [D351](d351-second-source-passes-for-the-first.md) | a second source without a `TableId` was called copied and verified, with nothing copied | fixed |
+| [D352, H353](d352-h353-what-a-copy-did-not-know.md) | `import --from` dropped what it didn't know in silence, or could never finish | fixed |
+| [D354](d354-import-shrinks-on-demand-table.md) | `import --from` gave a busy on-demand table the default budget, in silence | fixed |
 | [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | fixed |
 | [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
 | [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | fixed |
@@ -377,6 +397,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 |---|---|---|
 | [H300](h300-systemd-kills-every-node.md) | under the shipped systemd unit, no node could start | fixed |
 | [H301](h301-a-killed-follower-distrusts-its-catalog.md) | a killed control process called its sound catalog damaged, and a majority didn't serve | fixed |
+| [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
 
 **Tools**

@@ -29,7 +29,12 @@ const (
 	// Oldest is the lowest level at which this build can take part in a cluster. It is the newest of the last release.
 	Oldest Level = 4
 
-	RestoredIDs Level = 5 // a restored table knows that it has all its request IDs
+	RestoredIDs   Level = 5 // a restored table knows that it has all its request IDs
+	KeptSets      Level = 5 // a backup set records how long it is kept
+	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
+	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
+
+	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
 
 	latest Level = 5
 )
@@ -38,8 +43,10 @@ const (
 // "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
 	5: {
+		"Minute.omitted_by_table",
+
 		// Backups.
-		"Restore.has_all_ids",
+		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},
 }
 
