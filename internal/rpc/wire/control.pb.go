@@ -144,6 +144,7 @@ const (
 	Backup_AVAILABLE Backup_Status = 1
 	Backup_DELETED   Backup_Status = 2
 	Backup_DAMAGED   Backup_Status = 3 // its summary can't be read
+	Backup_FAILED    Backup_Status = 4 // it will never be published, and can only be deleted. Only in answers
 )
 
 // Enum value maps for Backup_Status.
@@ -153,12 +154,14 @@ var (
 		1: "AVAILABLE",
 		2: "DELETED",
 		3: "DAMAGED",
+		4: "FAILED",
 	}
 	Backup_Status_value = map[string]int32{
 		"CREATING":  0,
 		"AVAILABLE": 1,
 		"DELETED":   2,
 		"DAMAGED":   3,
+		"FAILED":    4,
 	}
 )
 
@@ -4322,7 +4325,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eBackupDeletion\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02by\"\xff\x02\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"\x8b\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -4333,12 +4336,14 @@ const file_control_proto_rawDesc = "" +
 	"\bmanifest\x18\x06 \x01(\v2\x17.heatsink.v1.BackupFileR\bmanifest\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12&\n" +
-	"\x0fhas_request_ids\x18\t \x01(\bR\rhasRequestIds\"?\n" +
+	"\x0fhas_request_ids\x18\t \x01(\bR\rhasRequestIds\"K\n" +
 	"\x06Status\x12\f\n" +
 	"\bCREATING\x10\x00\x12\r\n" +
 	"\tAVAILABLE\x10\x01\x12\v\n" +
 	"\aDELETED\x10\x02\x12\v\n" +
-	"\aDAMAGED\x10\x03J\x04\b\n" +
+	"\aDAMAGED\x10\x03\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x04J\x04\b\n" +
 	"\x10\v\"\xa8\x01\n" +
 	"\x12ListBackupsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
