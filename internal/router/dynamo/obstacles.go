@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"strings"
 
@@ -51,6 +52,7 @@ func admitDoubt(c *call, f *failure) *failure {
 
 // misfit is for a request that doesn't fit the table's key schema. The router may not yet have heard that the table was
 // deleted, and made again with another. Any other request would learn that from the old table's nodes, so this one asks them too.
+// The cause is an item.Invalid, or an obstacle already.
 func (c *call) misfit(t *table, invalid error) error {
 	if !c.mayWait {
 		return errMustWait
@@ -61,14 +63,8 @@ func (c *call) misfit(t *table, invalid error) error {
 	if err := c.undone(t, <-replies, false); err != nil {
 		return unthrottled(err)
 	}
-	switch invalid := invalid.(type) {
-	case *failure:
-		invalid.obstacle = true
-	case item.Invalid:
-		if err := request.CheckShapes(c.body); err != nil { // no table would take it
-			return err
-		}
-		return obstacle(kindValidation, string(invalid))
+	if message, ok := invalid.(item.Invalid); ok {
+		return cmp.Or(request.CheckShapes(c.body), error(obstacle(kindValidation, string(message)))) // no table would take a wrong shape
 	}
 	return invalid
 }

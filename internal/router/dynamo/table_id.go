@@ -6,11 +6,11 @@ import "heatsink/internal/router/dynamo/request"
 // so without it a write that was held up on its way could land in a later table of that name.
 const tableIDHeader = "x-heatsink-table-id"
 
-var errOtherTable = rejection(kindNotFound, "Requested resource not found: the table of that name has another TableId than X-Heatsink-Table-Id. This attempt had no effect")
+var errOtherTable = obstacle(kindNotFound, "Requested resource not found: the table of that name has another TableId than X-Heatsink-Table-Id")
 
 func checkTableID(c *call, t *table) error {
 	if named := c.http.Header.Get(tableIDHeader); len(named) == 0 || string(named) == request.TableID(t.id) {
 		return nil
 	}
-	return c.misfit(Write, t, errOtherTable) // it may be the router that is behind
+	return c.misfit(t, errOtherTable) // it may be the router that is behind
 }
