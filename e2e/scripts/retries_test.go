@@ -47,3 +47,7 @@ func TestNoWriteThatWasRejectedForItsTableIsStored(t *testing.T) {
 func TestNoLateCopyOfAShedWriteIsStored(t *testing.T) {
 	replay(t, "retries/late_copy_of_a_shed_write_is_stored.py")
 }
+
+func TestNoTransactionUnderAnOwnIDAppliesTwice(t *testing.T) {
+	replay(t, "retries/transaction_under_an_own_id_applies_twice.py")
+}

@@ -11,10 +11,15 @@ dynamodb = boto3.resource(
     endpoint_url=os.environ.get("AWS_ENDPOINT_URL", "http://127.0.0.1:8000"),
     region_name="local",
 )
-# boto3 doesn't sign its own request IDs. A router needs a signed one, unless it has TLS or --private-network.
-dynamodb.meta.client.meta.events.register(
-    "before-call.dynamodb", lambda params, **_: params["headers"].update({"X-Heatsink-Request-Id": str(uuid.uuid4())})
-)
+
+
+def sign_an_id(model, params, **_):
+    """boto3 doesn't sign its own request IDs. A router needs a signed one, unless it has TLS or --private-network."""
+    if model.name != "TransactWriteItems":  # its ID is its token, which is always signed
+        params["headers"]["X-Heatsink-Request-Id"] = str(uuid.uuid4())
+
+
+dynamodb.meta.client.meta.events.register("before-call.dynamodb", sign_an_id)
 
 
 def buy(table, player, thing, price):

@@ -168,7 +168,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D105](d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
 | [D106](d106-a-member-that-skips-changes.md) | a damaged control process skipped every change, and later served an old catalog | fixed |
 | [D120](d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
-| [D121](d121-a-transactions-own-id.md) | a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice | open |
+| [D121](d121-a-transactions-own-id.md) | a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice | fixed |
 | [D123](d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
 | [D125](d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | fixed |
 | [D126](d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | fixed |

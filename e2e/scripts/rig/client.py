@@ -11,6 +11,8 @@ def sdk(call, attempt=1, most=10): return {"amz-sdk-invocation-id": call, "amz-s
 
 def signed(host, op, body, headers, key=(AK, SK), at=None):
     """Returns a request's body and headers. An operation is DynamoDB's unless it has a prefix, as Heatsink.DescribeCluster does."""
+    if isinstance(body, dict) and "ClientRequestToken" in body:  # that is a transaction's ID, and it may not have two
+        headers = {name: value for name, value in headers.items() if name != "x-heatsink-request-id"}
     data, stamp = body if isinstance(body, bytes) else json.dumps(body).encode(), time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(at))
     h = dict(sorted({"host": host, "content-type": "application/x-amz-json-1.0", "x-amz-date": stamp,
                      "x-amz-target": op if "." in op else "DynamoDB_20120810." + op, **headers}.items()))

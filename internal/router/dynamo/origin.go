@@ -26,7 +26,7 @@ const (
 var errUnsignedID = obstacle(kindValidation, "This router has no TLS, so it takes only writes with a signed request ID: any other could be captured and applied twice. "+
 	"Either serve TLS (heatsink router --tls-cert and --tls-key); "+
 	"or set the header X-Heatsink-Request-Id before the request is signed (in boto3: client.meta.events.register('before-call.dynamodb', "+
-	"lambda params, **_: params['headers'].update({'X-Heatsink-Request-Id': str(uuid.uuid4())}))); "+
+	"lambda model, params, **_: None if model.name == 'TransactWriteItems' else params['headers'].update({'X-Heatsink-Request-Id': str(uuid.uuid4())}))); "+
 	"or, if nobody can capture requests on their way to the router, start it with --private-network")
 
 var errNoID = obstacle(kindValidation, "This write has no request ID, so a retry of it would apply twice. "+

@@ -241,3 +241,20 @@ func TestEachActionMayHaveAsManyPlaceholdersAsALoneWrite(t *testing.T) {
 		`','ExpressionAttributeNames':{` + numbered(`'#%[1]d':'a%[1]d'`, 400) + `},'ExpressionAttributeValues':{':v':{'N':'0'}}}}`
 	openDoor(t).call("TransactWriteItems", actions(numbered(update, 45))).is(`{}`)
 }
+
+func TestATransactionWithTwoIDsIsRejected(t *testing.T) {
+	d := openDoor(t)
+	pay := func(token string, headers ...string) answer {
+		const payment = `{'Update':{` + ann + `,'UpdateExpression':'ADD gold :n','ExpressionAttributeValues':{':n':{'N':'1'}}}}`
+		return d.call("TransactWriteItems", `{'ClientRequestToken':'`+token+`','TransactItems':[`+payment+`]}`, headers...)
+	}
+	for _, madeUp := range []string{"first", "second"} {
+		pay(madeUp, ownIDHeader, "mine").fails(400, "ValidationException", "Set the token to your ID")
+	}
+	d.call("GetItem", getAnn).is(`{}`)
+	pay("mine", ownIDHeader, "mine").is(`{}`)
+	pay("mine", ownIDHeader, "mine").is(`{}`)
+	pay("mine", sdkAttempt("1")...).is(`{}`)
+	pay("mine", append(sdkAttempt("2"), ownIDHeader, "other")...).fails(500, "InternalServerError", "Set the token to your ID")
+	d.call("GetItem", getAnn).is(`{'Item':{'pk':{'S':'ann'},'gold':{'N':'1'}}}`)
+}
