@@ -181,7 +181,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D105](d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
 | [D106](d106-a-member-that-skips-changes.md) | a damaged control process skipped every change, and later served an old catalog | fixed |
 | [D120](d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
-| [D121](d121-a-transactions-own-id.md) | a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice | open |
+| [D121](d121-a-transactions-own-id.md) | a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice | fixed |
 | [D123](d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
 | [D125](d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | fixed |
 | [D126](d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | fixed |
@@ -292,7 +292,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D354](d354-import-shrinks-on-demand-table.md) | `import --from` gave a busy on-demand table the default budget, in silence | fixed |
 | [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | fixed |
 | [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
-| [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
+| [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | fixed |
 | [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
 | [K32](k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
 | [K19](k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | fixed |
@@ -383,7 +383,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H178](h178-a-transaction-on-announced-keys.md) | a transaction on announced keys is refused on an idle table | open |
 | [D270](d270-an-old-router-takes-a-cancellation-for-a-commit.md) | a router of 0.3 answered a cancelled transaction's retry with a 200 | fixed |
 | [D271](d271-a-quoted-transaction-pays-its-indexes-twice.md) | a large transaction paid twice for its local indexes | fixed |
-| [D272](d272-a-flood-of-misfits-gets-503s.md) | a flood of writes whose keys don't fit gets 503s in place of 400s | open |
+| [D272](d272-a-flood-of-misfits-gets-503s.md) | a flood of writes whose keys don't fit gets 503s in place of 400s | fixed |
 | [H179](h179-a-keys-last-price-starves-a-transaction.md) | after an update of a large item, a transaction on its key is never served | fixed |
 | [F141](f141-a-small-call-pays-the-last-price.md) | after a call on a large item, small ones on its key were refused for 11 s | fixed |
 | [D235](d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
@@ -397,6 +397,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 |---|---|---|
 | [H300](h300-systemd-kills-every-node.md) | under the shipped systemd unit, no node could start | fixed |
 | [H301](h301-a-killed-follower-distrusts-its-catalog.md) | a killed control process called its sound catalog damaged, and a majority didn't serve | fixed |
+| [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
 
 **Tools**

@@ -35,6 +35,8 @@ const (
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
 	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
+	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
+
 	latest Level = 5
 )
 
@@ -45,6 +47,9 @@ var introduced = map[Level][]string{
 		// Comparing replicas.
 		"PartitionState.comparison", "Command.compare", "Command.dispute", "PeerMessage.stretch", "Reply.disputed", "PartitionStatus.uncompared", "PartitionStatus.disputed",
 		"ClusterStatus.uncompared_partitions", "ClusterStatus.disputed_partitions", "ClusterStatus.disputed_tables",
+
+		"Minute.omitted_by_table",
+
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},
