@@ -14,7 +14,7 @@ import (
 
 // A router that is behind reads a request late, as one that is paused does. Its nodes are then late too.
 func TestARequestThatARouterReadsLateIsAnsweredInTime(t *testing.T) {
-	if knownbug.FailsSometimes(t, "F14", "the answer took") {
+	if knownbug.Fails(t, "F14", "the answer took") {
 		return
 	}
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)

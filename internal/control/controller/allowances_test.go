@@ -12,14 +12,20 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// tag sets tags for an access key, and returns how many bytes that has written.
+// maxEscrowRecord bounds the one record that no key pays for. A commit writes it once, however many calls share that.
+const maxEscrowRecord = 256
+
+// tag sets tags for an access key, and returns how many bytes that has written, beside the escrow's record.
 func (w *world) tag(by, table string, tags map[string]string) (bytes int, err error) {
 	origin := &wire.Origin{Id: fmt.Append(nil, w.call()), By: by, SignedMs: someDateMs}
 	_, err = Once(w.Controller, w.clock, origin, func() (*wire.Table, error) {
 		return w.UpdateTable(w.clock, &wire.TableUpdate{Name: table, SetTags: tags})
 	}, nil)
 	records := w.Flush(w.clock).Records
-	delete(records, escrowKey) // one small record for each commit, however many calls share that
+	if size := len(records[escrowKey]); size > maxEscrowRecord {
+		w.t.Fatalf("the escrow's record has %d bytes", size)
+	}
+	delete(records, escrowKey)
 	for _, value := range records {
 		bytes += len(value)
 	}

@@ -41,35 +41,36 @@ const (
 // If the test passes, that is an error, so that a mark can't outlive its bug.
 func Fails(t *testing.T, bug, expected string) (ran bool) {
 	t.Helper()
-	if os.Getenv(Variable) == Unmarked {
-		return false
-	}
-	if !failsApart(t, bug, expected) {
-		t.Errorf("this passes, though it is marked as failing for %s: take the mark off, and the bug out of docs/known-issues.md", bug)
-	}
-	return true
+	return failsWithin(t, 1, bug, expected)
 }
 
-// FailsSometimes is Fails for a test that may miss its bug, so a pass is only logged. That also suits
-// a simulation that shows its bug in few seeds, since any change to the store reshuffles those.
-func FailsSometimes(t *testing.T, bug, expected string) (ran bool) {
-	t.Helper()
-	if os.Getenv(Variable) == Unmarked {
-		return false
-	}
-	if !failsApart(t, bug, expected) {
-		t.Logf("this run did not show %s", bug)
-	}
-	return true
-}
+// slowTries is how often a slow test may miss its bug. One that shows it in two runs of three misses that often once in 6,500.
+const slowTries = 8
 
-// FailsSlowly is FailsSometimes for a test that waits long for what never comes, or takes gigabytes. It runs only under All.
+// FailsSlowly is Fails for a test that waits long for what never comes, or takes gigabytes. It runs only under All.
+// Such a test depends on real time, so it is run again until the bug shows. If that never does, it is an error too.
 func FailsSlowly(t *testing.T, bug, expected string) (ran bool) {
 	t.Helper()
 	if mode := os.Getenv(Variable); mode != Unmarked && mode != All {
 		t.Skipf("it shows the open bug %s, slowly: run it with %s=%s", bug, Variable, All)
 	}
-	return FailsSometimes(t, bug, expected)
+	return failsWithin(t, slowTries, bug, expected)
+}
+
+func failsWithin(t *testing.T, tries int, bug, expected string) (ran bool) {
+	t.Helper()
+	if os.Getenv(Variable) == Unmarked {
+		return false
+	}
+	t.Parallel()
+	for range tries {
+		if failsApart(t, bug, expected) {
+			return true
+		}
+		t.Logf("this run did not show %s", bug)
+	}
+	t.Errorf("this passes, though it is marked as failing for %s: take the mark off, and the bug out of docs/known-issues.md", bug)
+	return true
 }
 
 // OnlyWhenExploring skips a test that must pass, but takes too long for .ci/run. It runs with the slow tests of open bugs.
@@ -83,7 +84,6 @@ func OnlyWhenExploring(t *testing.T) {
 // failsApart runs the test alone in another process, and reports whether it failed there.
 func failsApart(t *testing.T, bug, expected string) bool {
 	t.Helper()
-	t.Parallel()
 	levels := strings.Split(t.Name(), "/")
 	for i, name := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(name) + "$"

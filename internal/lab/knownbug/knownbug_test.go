@@ -4,18 +4,20 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 )
 
 const (
-	subjectEnds = "KNOWNBUG_SUBJECT_ENDS"
-	subjectMark = "KNOWNBUG_SUBJECT_MARK"
+	subjectEnds   = "KNOWNBUG_SUBJECT_ENDS"
+	subjectMark   = "KNOWNBUG_SUBJECT_MARK"
+	subjectFolder = "KNOWNBUG_SUBJECT_FOLDER"
 )
 
 // TestSubject is the marked test on which the next one tries the marks. By itself it does nothing.
 func TestSubject(t *testing.T) {
-	mark := map[string]func(*testing.T, string, string) bool{"": Fails, "slowly": FailsSlowly, "sometimes": FailsSometimes}[os.Getenv(subjectMark)]
+	mark := map[string]func(*testing.T, string, string) bool{"": Fails, "slowly": FailsSlowly}[os.Getenv(subjectMark)]
 	how := os.Getenv(subjectEnds)
 	if how == "" || mark(t, "X1", "the bug") {
 		return
@@ -24,6 +26,10 @@ func TestSubject(t *testing.T) {
 	switch how {
 	case "fail":
 		t.Error("the bug")
+	case "pass once":
+		if os.Mkdir(filepath.Join(os.Getenv(subjectFolder), "passed"), 0o700) != nil {
+			t.Error("the bug")
+		}
 	case "fail twice":
 		t.Error("the bug")
 		t.Error("another")
@@ -57,18 +63,18 @@ func TestAMarkExcusesOnlyTheFailureOfATestThatRan(t *testing.T) {
 		{"nor another crash", "fail and panic", "", "", false, "X1 explains only"},
 		{"a promise may be expected to break", "break a promise", "", "", true, "fails as expected"},
 		{"which excuses no other", "break two", "", "", false, "X1 explains only"},
-		{"a bug may show only sometimes", "pass", "sometimes", "", true, "did not show X1"},
-		{"and still excuses nothing else", "fail twice", "sometimes", "", false, "X1 explains only"},
 		{"a mark can't outlive its bug", "pass", "", "", false, "take the mark off"},
 		{"unmarked, it fails", "fail", "", Unmarked, false, "the bug"},
 		{"a slow one waits to be asked for", "fail", "slowly", "", true, "--- SKIP"},
 		{"and then runs", "fail", "slowly", All, true, "the body ran"},
-		{"and may miss its bug", "pass", "slowly", All, true, "did not show X1"},
+		{"and may miss its bug at first", "pass once", "slowly", All, true, "did not show X1"},
+		{"but can't outlive it", "pass", "slowly", All, false, "take the mark off"},
+		{"and excuses nothing else", "fail twice", "slowly", All, false, "X1 explains only"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			subject := exec.Command(os.Args[0], "-test.v", "-test.run=^TestSubject$")
-			subject.Env = append(os.Environ(), subjectEnds+"="+c.ends, subjectMark+"="+c.mark, Variable+"="+c.mode)
+			subject.Env = append(os.Environ(), subjectEnds+"="+c.ends, subjectMark+"="+c.mark, subjectFolder+"="+t.TempDir(), Variable+"="+c.mode)
 			output, err := subject.CombinedOutput()
 			if (err == nil) != c.passes || !strings.Contains(string(output), c.says) {
 				t.Errorf("it ended with %v, and said:\n%s", err, output)

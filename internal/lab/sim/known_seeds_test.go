@@ -97,9 +97,7 @@ func TestAnEmptyCatalogDeniesNoTableOfNodesThatHaveJustJoined(t *testing.T) {
 
 // Each of these once showed a long wait behind a backlog. Later changes have reshuffled them, and mended only part of that bug.
 func TestSeedsThatOnceWaitedBehindABacklog(t *testing.T) {
-	if knownbug.FailsSometimes(t, "F9", string(StaysUp+"|"+NotKeptWaiting)) {
-		return
-	}
+	t.Parallel()
 	for _, seed := range []uint64{661216, 661265, 661292, 661564, 1000620092, 5000900016, 5000900026} {
 		if err := Run(seed, nil).Err(); err != nil {
 			t.Error(err)

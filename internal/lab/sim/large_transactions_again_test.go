@@ -83,8 +83,12 @@ func (m market) wantServed(kib int, holdings []holding) {
 }
 
 func TestATransactionOfOverAMegabyteInOnePartitionIsServed(t *testing.T) {
-	if !knownbug.Fails(t, "H165", "refused at every attempt") {
-		playMarket(t, 1000, func(m market) { m.wantServed(25, m.idleTables(1, 60, 4000)) })
+	for _, c := range []struct{ tables, items, kib int }{{1, 3, 300}, {1, 60, 25}, {2, 2, 300}, {2, 24, 25}, {2, 40, 25}} {
+		t.Run(fmt.Sprintf("%dx%dx%d", c.tables, c.items, c.kib), func(t *testing.T) {
+			if !knownbug.Fails(t, "H165", "refused at every attempt") {
+				playMarket(t, 1000, func(m market) { m.wantServed(c.kib, m.idleTables(c.tables, c.items, 4000)) })
+			}
+		})
 	}
 }
 

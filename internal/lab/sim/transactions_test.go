@@ -204,7 +204,7 @@ func TestAPoolKeepsUpOnSlowDisksThoughSomeLockIt(t *testing.T) { enterPoolsOnSlo
 
 // On such disks, routers refuse 6% of a pool's plain writes too, since some entries take longer than a hot key may wait.
 func TestAPoolOnSlowDisksTakesNearlyAllEntries(t *testing.T) {
-	if knownbug.FailsSometimes(t, "F90", `want 95% done`) {
+	if knownbug.Fails(t, "F90", `want 95% done`) {
 		return
 	}
 	enterPoolsOnSlowDisks(t, 95)
