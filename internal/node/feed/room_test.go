@@ -82,7 +82,7 @@ func TestManyLaggingIndexesLeaveASoundOneRoomForLargeEntries(t *testing.T) {
 		return
 	}
 	room := new(Room)
-	for range 200 {
+	for range 300 { // 216 are the fewest that show it
 		laggingIn(room)
 	}
 	if cause := rigIn(room).join(1, 1, 390_000); cause != 0 {
