@@ -4,6 +4,7 @@
 //
 // The catalog holds a job's progress too. After an election the new manager copies again only the segments that
 // were in hand, which is safe because files never change and loading an item twice is loading it once.
+// After a founding of the catalog, only restores and deletions go on (controller/backup_failures.go).
 package backups
 
 import (
@@ -23,7 +24,7 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-// The pauses after a failure. No job gives up: it says what is wrong, until that is mended or the job is deleted.
+// The pauses after a failure. A job that may yet succeed never gives up: it says what is wrong, until that is mended or the job is deleted.
 const firstPause, longestPause = 250 * time.Millisecond, 10 * time.Second
 
 // A Store is where backups go.
@@ -52,13 +53,12 @@ type Manager struct {
 	wake   chan struct{} // the jobs may have changed
 	ended  chan struct{} // a job has left room for another
 
-	unsealed sync.Map // the IDs of the jobs that have lost a file once sealed
-
 	mu      sync.Mutex
 	running map[uint64]*run // by job
 	// The restores that are looking at a backup, and have no job yet to keep it from being deleted.
 	starting map[backupKey]int
 	marks    map[string]*ownMark // by a set's date
+	notices  map[archive.Restore]seenMark
 }
 
 type backupKey struct{ table, id string }
@@ -81,7 +81,7 @@ func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
 	return &Manager{
 		store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1),
-		running: map[uint64]*run{}, starting: map[backupKey]int{}, marks: map[string]*ownMark{},
+		running: map[uint64]*run{}, starting: map[backupKey]int{}, marks: map[string]*ownMark{}, notices: map[archive.Restore]seenMark{},
 	}
 }
 
@@ -89,6 +89,9 @@ func NewManager(store *Store, decide Decide, dial func(address string) (wire.Bac
 func (m *Manager) Run(ctx context.Context) {
 	var runs sync.WaitGroup
 	defer runs.Wait()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	runs.Go(func() { m.watchRestores(watching) })
 	for {
 		m.forgetEnded() // first, or the jobs might be from before a run's last commit
 		jobs, err := m.jobs(ctx)
