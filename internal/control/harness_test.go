@@ -73,7 +73,7 @@ func (r *rig) await(what string, done func() bool) {
 	r.t.Helper()
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		if done() {
-			r.t.Logf("%s after %v", what, time.Since(began).Round(10*time.Millisecond))
+			fmt.Fprintf(r.t.Output(), "%s after %v\n", what, time.Since(began).Round(10*time.Millisecond))
 			return
 		}
 		if r.ctx.Err() != nil {
