@@ -85,11 +85,9 @@ func TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache(t *testing.T) {
 }
 
 // Each partition that catches up holds entries in memory, on its leader and on its follower, so their sum must be bounded.
-// It is marked because it passes only narrowly.
+// It takes minutes, and passes only narrowly (H9).
 func TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H9", `should stay under \d+ MiB`) {
-		return
-	}
+	knownbug.OnlyWhenExploring(t)
 	const cacheMiB, partitions = 256, 192
 	const keys = 8 * partitions
 	rig := startReleased(t, cacheMiB, partitions)

@@ -25,4 +25,4 @@ So those that hold most stop first, and the largest entries stop with about 24 M
 ## What is open
 
 Until its changes are late, a lagging index looks like a sound one. So a sound index's large entries are refused with theirs, and some hundreds of indexes that lag with small entries can still use up the rest (by calculation).
-A full fix would leave waiting changes on the disk. `TestManyLaggingIndexesLeaveASoundOneRoomForLargeEntries` is marked as expected to fail.
+A full fix would leave waiting changes on the disk. `TestManyLaggingIndexesLeaveASoundOneRoomForLargeEntries` is marked as expected to fail. It takes 216 lagging indexes to refuse an entry of 390 KB. The test first had 200, so it passed, and its mark let it.

@@ -64,7 +64,7 @@ Neither was measured. No format or message has changed.
 
 **Tests.** `TestALeadersReadsAheadAreBoundedForTheShard`, `TestReadsForAFollowerThatHasGoneHoldNoMemory` and `TestAFollowersEntriesAndItsBatchAreBoundedForTheShard`. Each fails with its part of the fix taken out.
 
-**What is open.** `TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache` allows 768 MiB, and stays marked: 721 is too near that, and more cores raise the heap's floor. By the profile, about 310 MiB is Pebble's cache and memtables,
+**What is open.** `TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache` allows 768 MiB, and runs only when exploring: 721 is too near that, and more cores raise the heap's floor. By the profile, about 310 MiB is Pebble's cache and memtables,
 and about as much is garbage and freed pages. A leader's queue for each peer that is catching up can still reach 128 MiB, and only the number of such peers bounds their sum.
 
 A bound on that sum was weighed, and not tried. It wouldn't lower the 721 MiB, which are the follower's. And a full queue drops messages, so with one allowance for all, a slow peer would get a healthy one's appends dropped, and bystanders would wait.
