@@ -83,7 +83,7 @@ func (d *destination) create(ctx context.Context) error {
 	var made struct{ TableDescription description }
 	if err := call(ctx, d.to, "CreateTable", in, &made); client.IsType(err, "ResourceInUseException") {
 		return errExists
-	} else if client.IsType(err, "ValidationException") && strings.Contains(err.Error(), "unknown tag "+wire.ImportSourceTag) {
+	} else if client.IsType(err, "ValidationException") && strings.Contains(err.Error(), tag.Key) { // as one that it doesn't know
 		return errors.New(`this cluster runs an earlier release: upgrade it, and run "heatsink upgrade --finish"`)
 	} else if err != nil {
 		return fmt.Errorf("creating the table: %w", err)

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -234,4 +235,17 @@ func TestAFileThatChangesDuringTheImportStopsIt(t *testing.T) {
 	}}
 	_, err := load(t, f, dir, t.TempDir())
 	wantError(t, err, errFileChanged.Error())
+}
+
+func TestAClusterOfRelease04IsToldToUpgrade(t *testing.T) {
+	dir, _ := writeExport(t, 1)
+	f := &fakeCluster{before: func(c fakeCall) error {
+		var in fakeRequest
+		if check(t, json.Unmarshal(c.body, &in)); c.name != "CreateTable" {
+			return nil
+		}
+		return &client.Error{Outcome: client.Rejected, Type: "ValidationException", Message: "Unknown tag " + in.Tags[0].Key + ": Heatsink's own are heatsink:partitions"}
+	}}
+	_, err := load(t, f, dir, t.TempDir())
+	wantError(t, err, "upgrade --finish")
 }
