@@ -280,8 +280,11 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F97](f97-expiry-is-late-after-a-power-cut.md) | items expire late after every machine has rebooted | open |
 | [H112](h112-an-exact-date-is-outvoted.md) | expiry stays late though one node's machine has timed the outage | fixed |
 | [D107](d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |
-| [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
-| [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
+| [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | a limit |
+| [D341](d341-a-deposed-publisher-deletes-files.md) | a deposed control process could destroy a backup that its successor had written again | fixed |
+| [D342](d342-slow-store-clock-deletes-a-backup.md) | if the store's clock was slow, a backup could be deleted under another cluster's restore | fixed |
+| [D343](d343-a-set-is-complete-without-a-backup.md) | a set was still listed as complete once one of its backups had been deleted | fixed |
+| [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | fixed |
 | [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | fixed |
 | [D350](d350-unfinished-export-is-imported.md) | half of an unfinished export was imported, with exit status 0 | fixed |
 | [D351](d351-second-source-passes-for-the-first.md) | a second source without a `TableId` was called copied and verified, with nothing copied | fixed |

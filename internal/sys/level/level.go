@@ -29,8 +29,10 @@ const (
 	// Oldest is the lowest level at which this build can take part in a cluster. It is the newest of the last release.
 	Oldest Level = 4
 
-	RestoredIDs Level = 5 // a restored table knows that it has all its request IDs
-	Imports     Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
+	RestoredIDs   Level = 5 // a restored table knows that it has all its request IDs
+	KeptSets      Level = 5 // a backup set records how long it is kept
+	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
+	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
 	latest Level = 5
 )
@@ -40,7 +42,7 @@ const (
 var introduced = map[Level][]string{
 	5: {
 		// Backups.
-		"Restore.has_all_ids",
+		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},
 }
 
