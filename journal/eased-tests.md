@@ -80,7 +80,7 @@ A design review of `539f7ade` listed these, and this page had omitted most of th
 | `303db248` | A bound on the bytes that one key has control write left out the escrow's record | **Bounded, but not restored.** With that record, a refused call writes 376 bytes, where 200 are allowed. No key is charged for it, since a commit writes it once for all its calls, and the test commits after each call. The test now fails if that record exceeds 256 bytes, so no byte goes unchecked. |
 | `61c10b75` | Clocks that all started behind are believed only on an operator's word | **Confirmed.** The product changed: after every machine has rebooted, believing the clocks could expire live items. The old demand is kept, with a power cut in place of a restart that lost every mark, and must fail for F97. The new test makes the same two checks of the date. |
 | `5c0ddc6c` | A transaction of 60 items became one of 40, and the test then left with the fix that was undone | **Restored**, marked for H165. All five sizes that it ever demanded, or marked, are refused at every attempt: 1 × 3 × 300 KB, 1 × 60 × 25, 2 × 2 × 300, 2 × 24 × 25 and 2 × 40 × 25. Each has its own mark, so mending any one shows. |
-| `778df0e1` | Two scripts left the gate, and 30 ran only in `.ci/explore` | **Not restored.** Their bugs are fixed, and each has a test in the gate: its page names one, or for five of them one was found by its subject. Those tests were not run against the bugs put back. What the gate lacks is the same story on real processes. |
+| `778df0e1` | Two scripts left the gate, and 30 ran only in `.ci/explore` | **Not restored.** Their bugs are fixed, and each has a test in the gate: its page names one, or one was found by its subject. Those tests were not run against the bugs put back. What the gate lacks is the same story on real processes. |
 | `ee54fe85`, `c8e66649` | A case of the torture was marked for F108, and a seed for F81 | **Confirmed.** Neither has a mark, and the seed still runs. |
 | not traced | The scripts of K2 and D161 let the call be answered after the cut | **Confirmed.** The promise is about what has been acknowledged, and control now withholds that during the cut. If it did acknowledge there, the scripts would judge it as before. K2's still demands a 200, and then the budgets. `TestAnAcknowledgedChangeThatReachedNoPartitionOutlivesTheCatalog` has the acknowledgement before the loss, on real processes, and `TestNoTableIsMadeOnNewNodesThatNoKeeperKnowsOf` demands that D161's is withheld. |
 

@@ -54,7 +54,7 @@ func TestAPlantedCrashInAMarkedScriptAndAPlantedSkipEachFailTheRun(t *testing.T)
 	}
 	want := []string{
 		"tests/TestSkips", "tests/TestSkipsSilently", "tests/TestSkipsForAnother", "tests/TestSkipsAPart",
-		"marked/TestCrashesAtOnce", "marked/TestCrashesLater", "marked/TestChecksNothing",
+		"marked/TestMissesItsBug", "marked/TestCrashesAtOnce", "marked/TestCrashesLater", "marked/TestChecksNothing",
 	}
 	if !slices.Equal(failed, want) || len(r.failed) != len(want) {
 		t.Errorf("these failed: %q", failed)
