@@ -59,6 +59,6 @@ On three nodes that shared four cores with their load, on a machine that was bus
 | 20,000 items, 20 of them of 390 KB, different on all three replicas | All disputed in 2.4 s, saved in 3.3 s and chosen in 23 s. Both indexes then had just the chosen entries, and the backup that had been held up finished |
 | 15,093 writes under the same partition keys meanwhile | None refused, and the slowest took 82 ms |
 
-Two faulty seeds in five of the simulation order a pass every 300 ms, and fail if any two digests differ. None did.
+Two faulty seeds in five of the simulation order a pass every 300 ms, and fail if any two digests differ. None did. With the view taken before the batch is ended, as a planted bug, at least four of the first 20 seeds fail.
 
 **Mistakes on the way.** A digest first read eight sweeps' steps, each of which can end on a large item, so a stretch could be 3 MB. A choice first took each copy's index entries off the counts, which had never included the markers: `heatsink tables` showed 10,642 entries of 20,001 until the census.
