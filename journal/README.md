@@ -149,6 +149,7 @@ wrong answers don't suffer from that. Latencies do.
 **Finding bugs**
 
 - [eased-tests](eased-tests.md): the tests that had been eased, and what became of each
+- [tests-that-can-fail](tests-that-can-fail.md): verdicts for scripts, one rig, skips that fail CI, and `go test -short`
 - [open-leads](open-leads.md): suspicions that nobody has settled
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checking-transactions](checking-transactions.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
 - [a-quiet-past](a-quiet-past.md): why a key that became steady stayed hot, and why its baseline now starts again
