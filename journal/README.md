@@ -74,6 +74,7 @@ wrong answers don't suffer from that. Latencies do.
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [checking-every-throttle](checking-every-throttle.md): asking the leader before any write is throttled, and what that costs bystanders
+- [limits-challenged](limits-challenged.md): attempts to end each loss or wrong answer that is called a limit
 - [request-ids](request-ids.md): remembering every write for ten minutes
 - [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [imports](imports.md): an import makes its own table, and each run fences the ones before it (K11)

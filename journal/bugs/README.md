@@ -267,7 +267,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K4](k4-lost-table-undoes-transactions-elsewhere.md) | deleting a table that has lost its disks undoes acknowledged transactions in other tables | fixed |
 | [K5](k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | fixed |
 | [K3](k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
-| [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | **partly open** |
+| [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | a limit |
 | [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
 | [D255](d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
 | [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | **partly open** |
@@ -293,14 +293,16 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | fixed |
 | [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
 | [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | fixed |
-| [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
-| [K32](k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
+| [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | a limit |
+| [K32](k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | a limit |
 | [K19](k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | fixed |
 | [D135](d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
 | [K14](k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | fixed |
-| [K20](k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | **partly open** |
-| [K22](k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
-| [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
+| [K20](k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | a limit |
+| [K22](k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | a limit |
+| [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | a limit |
+| [D390](d390-clones-share-request-ids.md) | copies of one client process share request IDs, so their equal writes count as one | a limit |
+| [D391](d391-a-copy-whose-source-loses-an-item.md) | a stopped copy can add an item that has left its source | a limit |
 | [D122](d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
 | [D131](d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |

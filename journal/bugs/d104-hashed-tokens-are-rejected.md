@@ -11,8 +11,14 @@
 **What remains.** A hash whose date falls in those eight years or so, of 8,900, can't be told from a UUIDv7 that may have been forgotten. By arithmetic that is one in 70,000. A hash without hyphens, or a proper UUIDv3 or v5, is never affected.
 
 No fix can tell the two apart, since every such hash is also a valid UUIDv7, and the interface says that one of those is rejected if it is dated ahead or may have been forgotten.
-A partition could spare the dates before its own first UUIDv7, which is not built. `TestAHashThatLooksLikeAUUIDv7OfNextMonthIsAnOrdinaryID` is marked for the rest.
+A partition could spare the dates before its own first UUIDv7, which is not built.
 
 **Test.** `TestAHashThatLooksLikeAUUIDv7IsAnOrdinaryID`, in `internal/router/dynamo`.
 
 **An attempt.** We took any ID that is dated over a day ahead for an ordinary one. The marked test then passed, and `TestAHashThatLooksLikeAUUIDv7IsAnOrdinaryID` failed, since a true UUIDv7 of the future was accepted, and so would not be safe for ever. It was undone.
+
+## How it ended
+
+The rest is a limit, and not fixed. The rejection has no effect and says why, and to accept such a token would end the safety of true UUIDv7s. [The challenge](../limits-challenged.md#d104) has what else was tried.
+
+**Test.** `TestAHashThatIsAUUIDv7OfNextMonthIsRejectedUnlessItHasNoHyphens` replaces the marked test.

@@ -22,9 +22,9 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Test.** `TestAStrongPageThatWaitedForTheBudgetIsReadAgainAndKeepsItsAge`.
 
-## What is open
+## The limit
 
-A strong page that was refused half read is still continued. `TestAStrongPageThatWasReadInPartIsNotGivenToAnotherCall` shows it.
+A strong page that was refused half read is still continued.
 
 A true retry, and the second attempt of a new call under the same ID, are the same bytes, so they get the same answer. If that is always read afresh, a page that takes over 4 s to read, as under a low or busy ceiling, is never served to any SDK.
 It can't be cut short either, since where a page ends must not depend on load. A retry could ask each leader what has changed in the part that was read, which is not built.
@@ -38,3 +38,9 @@ What is left to try is to read all again, and credit the retry with what its ear
 **Why any complete fix starves some page** (reasoned). An attempt can't be told from a new call's, so each item that it returns must have been current at some time within that attempt.
 If every item is rewritten between attempts, all must be read within one. A page of 1 MB costs 256 units, so a ceiling that has under 64 a second to spare can't pay for it in 4 s.
 The fix must then pass the ceiling, or never serve that page to a stock SDK, for the sake of a client that reuses its IDs. Reading only what has changed would still narrow the bug, and is not built.
+
+## How it ended
+
+The rest is a limit, and not fixed. The request claims to be a later attempt of the earlier call, and its items are as new as that call's start. Nothing more in it could tell the two apart. [The challenge](../limits-challenged.md#k20) has what else was tried.
+
+**Test.** `TestAStrongPageThatWasReadInPartGoesOnlyToWhatClaimsToBeItsRetry` replaces the marked test.

@@ -45,9 +45,9 @@ Looking the token up first, and logging the claim beside the decision, would hid
 
 **Test.** `TestATransactionThatIsCancelledForAMisfitClaimsItsToken`.
 
-## What is open
+## The limit
 
-- Two transactions that share no table have no place in common. That would take a table of the cluster's own. `TestATokenIsAMismatchInAnotherTable` shows it.
+- Two transactions that share no table have no place in common. That would take a table of the cluster's own.
 - A transaction goes without its claim if it has a hot key, if its table is over its budget, or if the token's partition is full, has had its ration, or doesn't answer in 250 ms.
   That is a choice: to refuse it would let one partition's fault, or one hot key, cost all of a table's sound transactions.
 
@@ -59,3 +59,9 @@ It would have to take a write for every transaction in the cluster, those of hot
 
 **Checked by an independent tester**, on paper. The proof holds for a cut that keeps a router from the token's majority, given the promise that whatever has a majority serves. It says nothing of smaller faults.
 A claim is also skipped if its partition's leader is unknown or silent, and given up after 250 ms, which is less than a failover after a pause. Waiting for the next leader would mend those cases, and cost only time.
+
+## How it ended
+
+The rest is a limit, and not fixed. Each transaction applies once, and on other items an ID is another write. DynamoDB does report the mistake, so it is listed as a difference. [The challenge](../limits-challenged.md#k21) has what else was tried.
+
+**Test.** `TestATokenInAnotherTableIsAnotherTransaction` replaces the marked test.

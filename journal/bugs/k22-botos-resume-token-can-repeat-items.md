@@ -1,12 +1,12 @@
 # K22: boto's resume token can repeat items if the data changes
 
-**Found by** an independent reader of the documents and the journal, at `abcc0f6f`. `e2e/scripts/protocol/resume_token_repeats_an_item.py` shows it on real processes.
+**Found by** an independent reader of the documents and the journal, at `abcc0f6f`. `resume_token_repeats_an_item.py` showed it on real processes.
 
 **boto's resume token can repeat items** if the data changes between two calls, or a limit is lowered to under 64.
 
 Wrong answer; plain use.
 
-**It is open.** No fix is possible outside the client, by the proof below. `TestBotosPaginatorRepeatsNoItemThoughOneIsAddedBeforeIt` shows it.
+**It is a limit**, and not fixed. No fix is possible outside the client, by the proof below, which has [been challenged](../limits-challenged.md#k22). `TestAChangeShiftsBotosResumeTokenUnlessItsChunksEndWithPages` replaces the marked test.
 
 The token is a page's start and a number of items to drop. botocore asks for that page again, and never sends the number. So its request is that of a new reader, who must be given an item that has been added meanwhile.
 Every later item then moves up by one, and botocore gives one twice. An item that is deleted makes it skip one in the same way. DynamoDB's clients meet the same.

@@ -6,7 +6,7 @@
 
 Wrong answer; a late retry and a long delay. Source: `docs/reference.md` (request IDs). Not in `docs/promises.md`.
 
-**It is open.** No fix is possible with bounded memory, by the argument below, which a developer who didn't write it has checked. `TestARetryThatIsBothLateAndDelayedNeverApplies` shows it.
+**It is a limit**, and not fixed. No fix is possible with bounded memory, by the argument below, which a developer who didn't write it has checked. `TestADelayedRetryIsANewWriteOnlyIfItIsSignedLateUnderAnOrdinaryID` replaces the marked test. [The challenge](../limits-challenged.md#k32) has what else was tried.
 
 A partition must forget an ordinary ID at some time. Take two histories that differ only in the ID of a write that has been forgotten. An attempt that is then signed under the first ID is a retry in one, and a new write in the other, where it must be served.
 Refusing more of the dates near forgotten ones only moves that time, and shuts out slow clocks. A UUIDv7 carries its own date, and is safe.

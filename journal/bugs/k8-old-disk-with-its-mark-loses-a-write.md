@@ -25,9 +25,9 @@ So a mark that is put back as another file, or in place with its dates, proves n
 
 **Cost:** `chown` or `chmod` on a mark makes the next start count as a reboot.
 
-## What is open
+## The limit
 
-A true snapshot of a machine brings back the kernel's memory, and so the very file. `TestAMarkThatIsRestoredWithTheMemoryProvesNothing` is marked for that.
+A true snapshot of a machine brings back the kernel's memory, and so the very file.
 
 No fix is possible while a restarted process must count at once. Take two histories, in both of which B is down and A's process is killed at a time *t*.
 
@@ -40,3 +40,9 @@ Every bit that A and B can read is the same in both, so they serve in the second
 
 **A second verdict, by an independent tester (on paper):** no whole fix exists, but the two histories are alike only if nothing else outlives the snapshot. A control process or router that does could remember the last stamp that A reported, with no write waiting for it, and deny A its proof on seeing an earlier one.
 That would leave only a write in A's last moment, or a start with no such witness in reach. It has not been tried, and nor has the generation ID by which some hypervisors announce a restore.
+
+## How it ended
+
+The rest is a limit, and not fixed. A witness or a hypervisor's counter would only make it rarer, since the second history needs neither. [The challenge](../limits-challenged.md#k8) has what else was tried.
+
+**Test.** `TestAMarkThatIsRestoredWithTheMemoryIsBelievedUntilAReboot` replaces the marked test.

@@ -86,6 +86,46 @@ func TestNoLateWriteOfAStoppedCopyLands(t *testing.T) {
 	}
 }
 
+// D391, a limit. No later run sends an item that has left the source, so nothing makes its held write a repeat.
+func TestAHeldWriteOfAnItemThatLeftTheSourceCanOnlyFillAnEmptyKey(t *testing.T) {
+	const copied, applications = `{"pk":{"S":"bob"}}`, "the application's"
+	for name, next := range map[string]struct {
+		before  string
+		minutes int
+		want    string
+	}{
+		"the key is empty":        {want: copied},
+		"the application uses it": {before: applications, want: applications},
+		"16 minutes on":           {minutes: 16},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, held := stoppedAndLeftBy(t, "bob")
+			if c.succeeds(); next.before != "" {
+				c.to.table.items["bob"] = next.before
+			}
+			c.to.minute += next.minutes
+			if c.to.release(held); c.to.table.items["bob"] != next.want {
+				t.Errorf("the item is %q, want %q", c.to.table.items["bob"], next.want)
+			}
+		})
+	}
+	t.Run("it lands before the copy is verified", func(t *testing.T) {
+		c, held := stoppedAndLeftBy(t, "bob")
+		c.to.release(held)
+		c.fails("differ from the source's")
+	})
+}
+
+// stoppedAndLeftBy kills a copy whose writes a router holds, and then deletes the key from its source.
+func stoppedAndLeftBy(t *testing.T, key string) (*copier, []fakeCall) {
+	c := newCopier(t, sourceOf(t, `"ItemCount":1`, key))
+	held := c.to.killAfter(0)
+	c.fails(errKilled.Error())
+	c.to.before = nil
+	delete(c.from.table.items, key)
+	return c, *held
+}
+
 // D351.
 func TestOneSourceNeverPassesForAnother(t *testing.T) {
 	for _, second := range []struct{ members, endpoint, whileUnfinished, afterwards string }{

@@ -388,3 +388,25 @@ func TestAHashThatLooksLikeAUUIDv7IsAnOrdinaryID(t *testing.T) {
 	}
 	d.call("UpdateItem", payAnn, ownIDHeader, uuidDated(time.Now().AddDate(0, 11, 0))).fails(400, "ValidationException", "UUIDv7")
 }
+
+// D104, a limit.
+func TestAHashThatIsAUUIDv7OfNextMonthIsRejectedUnlessItHasNoHyphens(t *testing.T) {
+	d, hash := openDoor(t), uuidDated(time.Now().AddDate(0, 1, 0))
+	d.call("PutItem", putAnn).is(`{}`)
+	d.call("UpdateItem", payAnn, ownIDHeader, hash).fails(400, "ValidationException", "UUIDv7")
+	for range 2 {
+		d.call("UpdateItem", payAnn, ownIDHeader, strings.ReplaceAll(hash, "-", "")).is(`{'Attributes':{'gold':{'N':'2'}}}`)
+	}
+}
+
+// D390, a limit. Two copies of one process can draw the same ID for their first attempts.
+func TestCallsThatShareAnSDKsIDAreOneWriteUnlessTheyHaveTheirOwn(t *testing.T) {
+	d := openDoor(t)
+	d.call("PutItem", putAnn).is(`{}`)
+	for range 2 {
+		d.call("UpdateItem", payAnn, sdkIDHeader, "cloned", sdkCountHeader, "attempt=1").is(`{'Attributes':{'gold':{'N':'2'}}}`)
+	}
+	for i, own := range []string{"a", "b"} {
+		d.call("UpdateItem", payAnn, sdkIDHeader, "cloned", sdkCountHeader, "attempt=1", ownIDHeader, own).is(fmt.Sprintf(`{'Attributes':{'gold':{'N':'%d'}}}`, 3+i))
+	}
+}

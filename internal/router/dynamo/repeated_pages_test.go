@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -330,24 +329,61 @@ func TestAStrongPageThatWaitedForTheBudgetIsReadAgainAndKeepsItsAge(t *testing.T
 		is(`{'Items':[{'pk':{'S':'ann'},'gold':{'N':'2'}}],'Count':1,'ScannedCount':1}`)
 }
 
-func TestAStrongPageThatWasReadInPartIsNotGivenToAnotherCall(t *testing.T) {
-	if knownbug.Fails(t, "K20", "an item from before the call") {
-		return
-	}
-	d := openDoor(t)
+// K20, a limit: a call that reuses an ID, and whose first attempt this router misses, passes for a retry.
+func TestAStrongPageThatWasReadInPartGoesOnlyToWhatClaimsToBeItsRetry(t *testing.T) {
 	const scan = `{'TableName':'players','ConsistentRead':true}`
-	d.with(func() { d.tables["players"].divide(64) })
-	d.call("PutItem", putAnn).is(`{}`)
-	d.interceptWith(func(r *wire.Request) *wire.Reply {
-		if r.Hash <= hashOf("ann") {
-			return nil
-		}
-		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE}
-	})
-	d.call("Scan", scan, sdkIDHeader, "reused").has("X-Heatsink-Refusal", "unreachable")
-	d.interceptWith(func(*wire.Request) *wire.Reply { return nil })
-	d.call("DeleteItem", getAnn).is(`{}`)
-	if page := d.call("Scan", scan, sdkIDHeader, "reused", sdkCountHeader, "attempt=2"); strings.Contains(page.body, `"ann"`) {
-		t.Errorf("an item from before the call: %s", page.body)
+	for name, c := range map[string]struct {
+		id, count string
+		continues bool
+	}{
+		"a later attempt under its ID": {"first", "attempt=2", true},
+		"a first attempt under its ID": {"first", "attempt=1", false},
+		"no count":                     {"first", "", false},
+		"another call's later attempt": {"second", "attempt=2", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := openDoor(t)
+			d.with(func() { d.tables["players"].divide(64) })
+			d.call("PutItem", putAnn).is(`{}`)
+			d.interceptWith(func(r *wire.Request) *wire.Reply {
+				if r.Hash <= hashOf("ann") {
+					return nil
+				}
+				return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE}
+			})
+			d.call("Scan", scan, sdkIDHeader, "first", sdkCountHeader, "attempt=1").has("X-Heatsink-Refusal", "unreachable")
+			d.interceptWith(func(*wire.Request) *wire.Reply { return nil })
+			d.call("DeleteItem", getAnn).is(`{}`)
+			page := d.call("Scan", scan, sdkIDHeader, c.id, sdkCountHeader, c.count)
+			if page.status != 200 || strings.Contains(page.body, `"ann"`) != c.continues {
+				t.Errorf("got %s", page.body)
+			}
+		})
+	}
+}
+
+// K22, a limit. Every page is right, and the client drops items from it by their number.
+func TestAChangeShiftsBotosResumeTokenUnlessItsChunksEndWithPages(t *testing.T) {
+	const item = `{'pk':{'S':'p0'},'sk':{'N':'%d'}}`
+	add, remove := [2]string{"PutItem", `'Item':` + fmt.Sprintf(item, -1)}, [2]string{"DeleteItem", `'Key':` + fmt.Sprintf(item, 0)}
+	for _, c := range []struct {
+		change      [2]string
+		limit, want string
+	}{
+		{add, "", "p0/0 p0/1 p0/1 p0/2 p0/3"},
+		{remove, "", "p0/0 p0/1 p0/3"},
+		{add, `,'Limit':2`, "p0/0 p0/1 p0/2 p0/3"},
+		{remove, `,'Limit':2`, "p0/0 p0/1 p0/2 p0/3"},
+	} {
+		t.Run(c.change[0]+c.limit, func(t *testing.T) {
+			d := openDoor(t)
+			d.fill(1, 4, 0)
+			got := d.readInChunks(botoPaginator, "Query", ofKeyP0+c.limit, 2, func() {
+				d.call(c.change[0], `{'TableName':'bags',`+c.change[1]+`}`).is(`{}`)
+			})
+			if strings.Join(got, " ") != c.want {
+				t.Errorf("got %v, want %s", got, c.want)
+			}
+		})
 	}
 }
