@@ -44,3 +44,8 @@ The same rule, with one seal for each ID, ends [D341](bugs/d341-a-deposed-publis
 - A person in the copy can delete a failed backup, and that deletes the original's. Any cluster that shares a store can delete any backup by name.
 - Below level 5 a failed set has no place in the catalog, and is only logged. If a control process of 0.4 is elected, it carries on a failed backup, as it always did.
 - A machine that is copied with its memory has its mark, and makes no founding ([K8](bugs/k8-old-disk-with-its-mark-loses-a-write.md)).
+
+## Checks
+
+`TestACopyFinishesNothingThatTheOriginalHadBegun` compares the store, byte for byte, before and after a copy has run.
+The torture was run once with only power cuts, and with 50 ms between backups in place of 10 s. In 15 cuts, 7 backups failed, each after a founding. The rest were restored, and 4,389 items were checked, with no violation.
