@@ -15,7 +15,7 @@ func TestNoLongerRetryWithoutIdAppliesTwice(t *testing.T) {
 	check(t, "case-no-id", "--promise", "4")
 }
 
-func TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor(t *testing.T) {
+func TestNoMisfitIsSaidToHaveNoEffectAndThenStored(t *testing.T) {
 	play(t, "retries/held_attempt_of_a_rejected_write_applies.py", "misfit")
 }
 
@@ -41,9 +41,13 @@ func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
 }
 
 func TestNoWriteThatWasRejectedForItsTableIsStored(t *testing.T) {
-	play(t, "retries/write_rejected_before_its_table_is_stored.py")
+	play(t, "retries/held_attempt_of_a_rejected_write_applies.py", "missing", "beside-a-table")
 }
 
 func TestNoLateCopyOfAShedWriteIsStored(t *testing.T) {
 	replay(t, "retries/late_copy_of_a_shed_write_is_stored.py")
+}
+
+func TestNoTransactionUnderAnOwnIDAppliesTwice(t *testing.T) {
+	replay(t, "retries/transaction_under_an_own_id_applies_twice.py")
 }
