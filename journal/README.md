@@ -55,6 +55,7 @@ wrong answers don't suffer from that. Latencies do.
 - [liveness](liveness.md): nodes ping, groups sleep
 - [minting](minting.md): no token is minted twice, even behind a firewall
 - [old-disks](old-disks.md): suspect every restart
+- [doubtful-writes](doubtful-writes.md): a salvage lists what may have been acknowledged, in place of guessing
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
 - [seals](seals.md): proof left with one peer, so that a planned reboot needn't either
 - [failing-every-call-of-a-node](failing-every-call-of-a-node.md): a test that fails each call on a node's disk in turn

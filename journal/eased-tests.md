@@ -66,7 +66,7 @@ An independent tester of the promises read every change to an existing test, up 
 
 Independent testers of the fixes read these changes.
 
-- **`TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit` is less strict than when it was written.** It lets the last write be lost, which `TestPiecesAreSalvagedWithTheLastWriteOfAQuietPartition` wants only after a pause of 2 s. That is for the rest of [D257](bugs/d257-salvage-drops-an-acknowledged-write.md), which has a marked test.
+- **`TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit` was for a time less strict than when it was written.** It let the last write be lost, which `TestPiecesAreSalvagedWithTheLastWriteOfAQuietPartition` wants only after a pause of 2 s. That was for the rest of [D257](bugs/d257-salvage-drops-an-acknowledged-write.md), which has since been fixed: the test wants every write again.
 - `TestNothingIsSalvagedThatMayBeAlive` wanted the very order refused that K13's test wants obeyed. Its order now names a live neighbour, and it is as strict.
 - `TestWritesAndExpiryFileWhatAGlobalIndexIsOwed` wanted the price that was F62. It now wants none, and is as strict.
 - `TestATableComesOutOfASurgeAsItWentIn` failed once in CI, at `2d6ddca4`. It looked for a merge as the latest change only after its verdict, which rewrites every key within a second, and that had rightly split the table again. Its checks are the same, and now come before the verdict. An independent reader of that run's history agreed that the test was wrong, and is as strict.

@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +80,11 @@ func TestNoCommandVouchesForADiskThatIsKnownToBeOld(t *testing.T) {
 	}
 }
 
+// salvageKeeping is the command for a story in which every logged write was acknowledged.
+func (s site) salvageKeeping(survivor *cluster.Member) string {
+	return "salvage --keep --doubts " + filepath.Join(s.t.TempDir(), "doubts") + " --secrets " + s.Secrets() + " " + survivor.Address
+}
+
 // This follows docs/runbooks/lost-partitions.md.
 func TestATableIsSalvagedFromItsLastReplicas(t *testing.T) {
 	t.Parallel()
@@ -96,14 +102,14 @@ func TestATableIsSalvagedFromItsLastReplicas(t *testing.T) {
 	salvage := "salvage --secrets " + s.Secrets() + " " + survivor.Address
 	s.await(salvage, "nothing was done", "at risk now: cups, players", "last replica on "+survivor.Address)
 	s.wantFailure("not found", strings.Fields(salvage+" --accept-loss nowhere")...)
-	s.wantFailure("can't be salvaged", strings.Fields(salvage+" --accept-loss players")...)
+	s.wantFailure("can't be salvaged", strings.Fields(s.salvageKeeping(survivor)+" --accept-loss players")...)
 	_, err := s.Add(t.Context(), cluster.Node)
 	check(t, err)
-	s.await(salvage+" --accept-loss players", "Salvaged")
+	s.await(s.salvageKeeping(survivor)+" --accept-loss players", "Salvaged")
 	s.wantCounter("players", 1)
 	s.setCounter("players", 2)
 	s.await(salvage, "at risk now: cups\n")
-	s.run(strings.Fields(salvage + " --accept-loss cups")...)
+	s.run(strings.Fields(s.salvageKeeping(survivor) + " --accept-loss cups")...)
 
 	check(t, dead.Start())
 	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
@@ -130,7 +136,7 @@ func TestNoRouterUsesTheLostNodesOfASalvagedTable(t *testing.T) {
 		_, err := s.Add(t.Context(), cluster.Node)
 		check(t, err)
 	}
-	salvage := "salvage --accept-loss players --secrets " + s.Secrets() + " " + survivor.Address
+	salvage := s.salvageKeeping(survivor) + " --accept-loss players"
 	s.wantFailure("router "+idle.Address+" is silent", strings.Fields(salvage)...)
 	idle.Resume()
 	s.await(salvage, "Salvaged")
@@ -171,8 +177,6 @@ func salvagePieces(t *testing.T, quiet bool) {
 	}
 	if quiet {
 		time.Sleep(2 * time.Second)
-	} else {
-		s.setCounter("players", 1) // a salvage may drop the one write that its survivor doesn't yet know to be committed (D257)
 	}
 	s.awaitHealth()
 	nodes := s.Members(cluster.Node)
@@ -199,7 +203,7 @@ func salvagePieces(t *testing.T, quiet bool) {
 	for _, m := range lost {
 		s.await("declare-lost --yes "+m.Address, "is lost")
 	}
-	s.await("salvage --accept-loss players --secrets "+s.Secrets()+" "+survivor.Address, "Salvaged")
+	s.await(s.salvageKeeping(survivor)+" --accept-loss players", "Salvaged")
 	s.awaitHealth()
 	var found struct{ Count int }
 	eventually(t, func() error {

@@ -10,6 +10,10 @@ func TestASalvageRevivesNoCancelledTransaction(t *testing.T) {
 	play(t, "salvage/salvage_revives_a_cancelled_transaction.py")
 }
 
+func TestASalvageThatKeptFailedWritesIsUndone(t *testing.T) {
+	play(t, "salvage/salvage_revives_a_cancelled_transaction.py", "keep")
+}
+
 func TestASalvageKeepsAWriteThatItsSurvivorAcknowledged(t *testing.T) {
 	play(t, "salvage/salvage_drops_the_last_write.py")
 }

@@ -68,6 +68,24 @@ func (n *node) SettleLocks(ctx context.Context, orders *wire.LockOrders) (*wire.
 	return all, nil
 }
 
+// ReviewLog shows an operator the writes that a salvage would have to keep or drop.
+func (n *node) ReviewLog(ctx context.Context, q *wire.LogQuestion) (*wire.LogPage, error) {
+	for _, w := range n.workers {
+		var refusal error
+		page, err := ask(ctx, w, func(time.Duration) (page *wire.LogPage) {
+			page, refusal = w.shard.ReviewLog(q)
+			return page
+		})
+		if err != nil {
+			return nil, err
+		}
+		if page != nil || refusal != nil {
+			return page, refusal
+		}
+	}
+	return new(wire.LogPage), nil
+}
+
 // noteReplicated takes control's word that all of the node's partitions have been healthy in this run.
 func (n *node) noteReplicated() {
 	n.replicated.Store(true)

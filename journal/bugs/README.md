@@ -270,7 +270,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | **partly open** |
 | [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
 | [D255](d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
-| [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | **partly open** |
+| [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | fixed |
 | [D180](d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
 | [D181](d181-a-mark-copied-in-place.md) | an old disk passes for the latest if plain `cp` puts its mark back | fixed |
 | [D182](d182-salvage-revives-expiry.md) | a salvaged partition deletes items though time to live is off | fixed |
@@ -345,7 +345,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F136](f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | **partly open** |
 | [F140](f140-a-batch-that-waits-at-its-router.md) | a batch that waited at its router made its key hot | fixed |
 | [F135](f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | fixed |
-| [D257](d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | **partly open** |
+| [D257](d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | fixed |
 | [D260](d260-salvage-chooses-a-stale-survivor.md) | a salvage could choose the staler of two survivors | fixed |
 | [D261](d261-import-into-a-remade-table.md) | a stopped import's late writes could land in a remade table, or after a fresh `--from` | fixed |
 | [H171](h171-claim-on-a-full-disk.md) | a node that was upgraded on a disk with no byte free exited at every start | fixed |

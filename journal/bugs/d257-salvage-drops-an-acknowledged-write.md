@@ -1,6 +1,6 @@
 # D257: a salvage dropped the last write that its survivor had acknowledged
 
-**Found by** an independent tester of [the fix of D256](d256-salvage-stores-a-failed-write.md), which caused it. It is partly open.
+**Found by** an independent tester of [the fix of D256](d256-salvage-stores-a-failed-write.md), which caused it.
 
 **How it showed.** All nodes were killed 1 to 3 s after the last write, and both followers' disks were lost. The salvage lost that write in 3 runs of 3. It was kept if a follower survived, if the kill came after 20 s, and before that fix (one run each).
 
@@ -14,13 +14,17 @@ And control's order carries the lost partition's lineage. A committed split or m
 **Tests.** `TestASalvageKeepsAWriteThatItsSurvivorAcknowledged` runs the tester's script. On the shard's stage there are `TestALeaderThatCrashesWhenQuietIsSalvagedWithItsLastWrite`, `TestASplitShowsThatItsLeadersEarlierWritesWereCommitted` and `TestASplitOfALaterTermVouchesForNoWrite`.
 `TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit` wants every item again, but lets 2 s pass before it kills the survivor.
 
-## What is open
+## What that left open
 
 A leader that crashes within 20 ms of an answer still lacks that record. So does a follower that goes down within a second of a write, which matters only if the others then elect a leader without it, or split so often that the lineage no longer lists the first split.
-`TestALeaderThatCrashesAsItAnswersIsSalvagedWithThatWrite` is marked.
+`TestALeaderThatCrashesAsItAnswersIsSalvagedWithThatWrite` was marked.
 
 | option (reasoned) | why not |
 |---|---|
 | Keep the entry unless control knows of a later term | Control can miss an election, so this would widen D256, in which a cancelled transaction appears. |
 | Write the batch out at once, with no sync | The ring's recovery counts on each write being synced before the next. |
 | Answer only once that batch is synced | This closes the leader's case. But every write would wait for two syncs in a row, and the third replica can lack the same last milliseconds anyway. It was not tried. |
+
+## How it ended
+
+`salvage` [lists such a write, and the operator decides](../doubtful-writes.md). That test now passes, and also wants the write listed with its request ID. The sync and the lineage stay, since they spare the operator most questions.

@@ -8,7 +8,7 @@
 
 **Fix.** Both must be up or declared lost. Control asks each for the end of its log, and takes the later (`survivors.go`). A new control process chooses the same, since a salvaged replica's term has leapt.
 
-The older one is still taken if it has missed a split and is a member of another piece that has neither a leader nor a newcomer with its data. It would delete that piece on being sent this one. That is [K13's remainder](k13-no-command-recovers-a-partition-from.md#what-is-open).
+At first the older one was still taken if it has missed a split and is a member of another piece that has neither a leader nor a newcomer with its data. It would delete that piece on being sent this one. Now [it goes first, for that piece alone](../doubtful-writes.md#each-piece-takes-its-latest-copy).
 
 **A wrong first fix.** It spared only a piece that had already been given to the older one. An independent tester had two pieces moving at once, and on real processes the salvage of the first destroyed the only copy of the second, in 2 runs of 3. The second took the older one even if the newcomer had every piece, and held to a choice that had been refused. So a table's choices are now made together, and afresh after a refusal.
 

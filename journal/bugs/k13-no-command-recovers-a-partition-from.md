@@ -9,7 +9,7 @@ Loss; several faults. Source: `docs/runbooks/power-cut.md`, `docs/runbooks/disks
 ## The fix
 
 `heatsink salvage` lists the partitions that have two disks replaced or declared lost, and does nothing until each table is named with `--accept-loss`. Control then chooses two nodes, and the last replica writes them straight into its descriptor as voters (`replica/salvage.go`).
-They have no data, like members of a piece who have missed its split, so they can elect only the survivor. It commits its whole log, which keeps a write that it had logged without hearing of the commit, and sends them snapshots. [D256](d256-salvage-stores-a-failed-write.md) has since narrowed that.
+They have no data, like members of a piece who have missed its split, so they can elect only the survivor. It commits its whole log, which keeps a write that it had logged without hearing of the commit, and sends them snapshots. [D256](d256-salvage-stores-a-failed-write.md) narrowed that, and now [the operator decides](../doubtful-writes.md).
 
 - The generation, term and replica IDs leap by 2²⁰. So a lost disk that returns finds itself removed, however far it had got.
 - The survivor may lack a transaction's decision, and would have answered *aborted*, which is [K4](k4-lost-table-undoes-transactions-elsewhere.md) again. It begins a new epoch, and answers *outcome lost* for an earlier attempt that it has no commitment of.

@@ -50,8 +50,8 @@ class Site(Cluster):
         for n in nodes:
             until("the node is lost", lambda: "is lost" in self.cli("declare-lost", "--yes", n["address"]))
 
-    def salvage(self, table):
-        until("the table is salvaged", lambda: "Salvaged" in self.direct("salvage", "--accept-loss", table))
+    def salvage(self, table, *choice):
+        until("the table is salvaged", lambda: "Salvaged" in self.direct("salvage", "--accept-loss", table, "--doubts", self.dir + "/doubts", *choice))
 
     def healthy(self, table):
         until(table + " is healthy", lambda: all(p["Healthy"] for p in self.partitions(table)))

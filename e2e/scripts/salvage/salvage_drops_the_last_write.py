@@ -1,6 +1,6 @@
 """salvage_drops_the_last_write.py [SECONDS]: that long after its last write, an idle partition's nodes are all killed, and both followers lose their disks.
 
-The leader had acknowledged and read that write, so the salvage must keep it. --control keeps a follower's disk instead."""
+The leader had acknowledged and read that write, and has had time to record its commit. So the salvage must keep it, and ask nothing. --control keeps a follower's disk instead."""
 from rig.large import *
 
 

@@ -10,7 +10,7 @@ def run():
     for n in ["c0", *lost]: c.reboot(n)
     time.sleep(10); log("the table is", outcome(c, "DescribeTable", _t=0, TableName="scores").split('"TableStatus": ')[-1][:11], "and a read gets", (read := outcome(c, "GetItem", _t=0, TableName="scores", Key=items[0]))[:80])
     if len(lost) > 1:
-        try: log(c.insist("salvage", "--secrets", "secrets", c.addr["n2"], "--accept-loss", "scores", t=10))
+        try: log(c.insist("salvage", "--secrets", "secrets", c.addr["n2"], "--accept-loss", "scores", "--keep", t=10))
         except RuntimeError as e: log(e); log(c.cli("backup-all", t=10)); assert "never opened" in str(e); return True
     else: c.start("n1"); time.sleep(10); log("with the node back, it is", c.desc("scores")["TableStatus"])
     return "NotFound" in read or canon(c.scan("scores")) != canon(items)

@@ -16,12 +16,15 @@ import (
 // salvageLeap puts a salvaged partition's generation above any that its lost disks can have reached unheard. Should one return, it finds itself removed.
 const salvageLeap = 1 << 20
 
-// Salvage begins to rebuild the named tables' lost partitions from their last replicas, and returns every table's that are still lost.
+// approvals are the verdicts on the logs of the partitions that an operator has told control to salvage.
+type approvals map[*partition][]*wire.LogVerdict
+
+// Salvage begins to choose survivors, or to rebuild the approved partitions from theirs. It returns every table's that are still lost.
 func (s *Losses) Salvage(now time.Duration, orders *wire.SalvageOrders) (*wire.LostPartitions, error) {
 	if !s.nodes.warm(now) {
 		return nil, errJustElected
 	}
-	for _, name := range slices.Concat(orders.Tables, orders.Reroute) {
+	for _, name := range slices.Concat(orders.Choose, orders.Reroute) {
 		t, err := s.tables.named(name)
 		if err == nil {
 			err = t.checkCurrent()
@@ -31,37 +34,59 @@ func (s *Losses) Salvage(now time.Duration, orders *wire.SalvageOrders) (*wire.L
 		}
 	}
 	all := s.reroute(orders.Reroute)
+	approved := s.approvals(now, orders.Approved)
 	for _, name := range s.tables.names {
-		var ready []*partition
-		contested := slices.ContainsFunc(slices.Collect(s.tables.byName[name].all()), s.contested)
-		for p := range s.tables.byName[name].all() {
+		t := s.tables.byName[name]
+		for p := range t.all() {
 			if !s.nodes.beyondRepair(p.route.Desc) {
 				continue
 			}
-			survivor, _ := s.survivor(p)
-			lost := &wire.LostPartition{Table: name, First: p.span.First, Last: p.span.Last, Survivor: survivor.GetAddress(), Obstacle: p.unsalvaged}
 			err := s.checkSalvage(now, p)
-			if err == nil && slices.Contains(orders.Tables, name) {
-				if lost.Obstacle, p.unsalvaged = "", ""; contested {
-					ready = append(ready, p)
-				} else {
-					err = s.salvage(now, p)
+			if _, ok := approved[p]; ok {
+				if refusal := s.salvage(now, p, approved); refusal != nil {
+					p.unsalvaged = status.Convert(refusal).Message()
 				}
+			} else if err == nil && slices.Contains(orders.Choose, name) {
+				s.chooseSurvivor(p)
+			}
+			survivor, settled := s.survivor(p)
+			lost := &wire.LostPartition{
+				Table: name, First: p.span.First, Last: p.span.Last, Survivor: survivor.GetAddress(), Unchosen: !settled, Desc: p.route.Desc, Obstacle: p.unsalvaged,
 			}
 			if err != nil {
 				lost.Obstacle = status.Convert(err).Message()
 			}
-			all.Partitions = append(all.Partitions, lost)
+			all.Partitions, all.Tables[name] = append(all.Partitions, lost), t.Table
 		}
-		s.chooseSurvivors(now, ready)
 	}
 	return all, nil
+}
+
+// approvals leaves out any partition that has changed since it was listed, or that can't be salvaged now.
+func (s *Losses) approvals(now time.Duration, listed []*wire.LostPartition) approvals {
+	approved := approvals{}
+	for _, lost := range listed {
+		t, err := s.tables.named(lost.Table)
+		if err != nil || t.checkCurrent() != nil {
+			continue
+		}
+		p, found := t.partitions.Get(lost.First)
+		if !found || !s.nodes.beyondRepair(p.route.Desc) || s.checkSalvage(now, p) != nil {
+			continue
+		}
+		if survivor, settled := s.survivor(p); settled && survivor.Address == lost.Survivor && p.span == (keyspace.Range{First: lost.First, Last: lost.Last}) && p.route.Desc.EqualVT(lost.Desc) {
+			approved[p] = lost.Verdicts
+		} else {
+			p.unsalvaged = "it has changed since it was reviewed: run this again"
+		}
+	}
+	return approved
 }
 
 // reroute has the routers drop their maps of some tables. Two lost members that wake are a majority of
 // the old group, and nothing can stop them from serving. But they get no request once no router knows of them.
 func (s *Losses) reroute(names []string) *wire.LostPartitions {
-	answer := &wire.LostPartitions{Routers: map[string]uint64{}}
+	answer := &wire.LostPartitions{Routers: map[string]uint64{}, Tables: map[string]*wire.Table{}}
 	for _, name := range names {
 		t := s.tables.byName[name]
 		meta := t.Table.CloneVT()
@@ -77,29 +102,13 @@ func (s *Losses) reroute(names []string) *wire.LostPartitions {
 	return answer
 }
 
-// survivors returns the members whose disks are left, in the order in which they joined. There can be two if a replica was moving.
-func (s *Losses) survivors(p *partition) []*wire.Member {
-	return slices.DeleteFunc(slices.Clone(p.route.Desc.Members), s.nodes.gone)
-}
-
-// survivor returns the member to salvage, or nil, and whether that is settled.
-// It is the same whichever nodes are up, so that no partition is salvaged twice.
-func (s *Losses) survivor(p *partition) (_ *wire.Member, settled bool) {
-	all := s.survivors(p)
-	if len(all) == 0 {
-		return nil, true
-	}
-	i := slices.IndexFunc(all, func(m *wire.Member) bool { return m.Store == p.toSalvage })
-	return all[max(i, 0)], i >= 0 || len(all) == 1
-}
-
 func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 	survivors := s.survivors(p)
 	switch {
 	case p.table.Table.Hidden():
 		return errors.New("it is a global index's, which would stay behind its table: delete the index, and create it again")
 	case len(survivors) == 0:
-		return errors.New("no replica is left: restore a backup")
+		return errors.New("nothing is left of it, since all its disks are lost: restore a backup")
 	case p.table.Table.Restoring(): // one that is only being created may have served, unknown to an old catalog
 		return errors.New("its table never opened: delete it, and begin again")
 	}
@@ -121,17 +130,20 @@ func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 }
 
 // salvage sends the order. The answer brings the new descriptor into the map.
-func (s *Losses) salvage(now time.Duration, p *partition) error {
+func (s *Losses) salvage(now time.Duration, p *partition, approved approvals) error {
+	if err := s.checkTurn(now, p); err != nil {
+		return err
+	}
 	survivor, _ := s.survivor(p)
 	newcomers, err := s.nodes.placement.Fellows(survivor.Address)
 	if err != nil {
 		return err
 	}
-	lost, generation := s.lostAround(p, survivor.Store)
-	neighbours, theirs := s.neighbours(now, p, survivor.Store)
+	lost, generation := s.lostAround(now, p, survivor.Store, approved)
+	neighbours, theirs := s.neighbours(now, p, survivor.Store, approved)
 	order := &wire.Salvage{
 		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: max(generation, theirs) + salvageLeap,
-		Slice: sliceOf(p), Neighbours: neighbours, Partition: p.route.Desc.Id, Term: p.route.Term, Lineage: p.route.Desc.Lineage,
+		Slice: sliceOf(p), Neighbours: neighbours, Verdicts: approved[p],
 		Voters: []*wire.Identity{s.nodes.byAddress[survivor.Address].identity()}, DateMs: s.date(), Settings: p.table.Settings,
 	}
 	for _, address := range newcomers {
@@ -146,19 +158,16 @@ func (s *Losses) salvage(now time.Duration, p *partition) error {
 			s.nodes.history.note(wire.Event_MOVE, p.table.Table.Name, "an operator salvaged %s from its last replica, on %s", keyspace.Format(p.route.Desc.Id), survivor.Address)
 		} else {
 			p.unsalvaged = cmp.Or(result.GetError(), survivor.Address+" didn't answer")
-			if result != nil { // what each holds may have changed by the next try
-				p.toSalvage = 0
-			}
 		}
 	})
 	return nil
 }
 
-// lostAround returns the widest range around a partition that only this store has, and the highest generation in it.
-func (s *Losses) lostAround(p *partition, store uint64) (lost keyspace.Range, generation uint64) {
+// lostAround returns the widest range around a partition that is to be salvaged from this store, and the highest generation in it.
+func (s *Losses) lostAround(now time.Duration, p *partition, store uint64, approved approvals) (lost keyspace.Range, generation uint64) {
 	for other := range p.table.all() {
 		switch {
-		case s.onlyOn(other, store):
+		case s.source(other, approved) == store && s.checkTurn(now, other) == nil:
 			lost.Last, generation = other.span.Last, max(generation, other.route.Desc.Generation)
 		case other.span.First > p.span.First:
 			return lost, generation
@@ -169,20 +178,24 @@ func (s *Losses) lostAround(p *partition, store uint64) (lost keyspace.Range, ge
 	return lost, generation
 }
 
-func (s *Losses) onlyOn(p *partition, store uint64) bool {
-	survivor, settled := s.survivor(p)
-	return s.nodes.beyondRepair(p.route.Desc) && settled && survivor.GetStore() == store
+// source returns the store from which a partition is to be salvaged, or zero if it isn't.
+func (s *Losses) source(p *partition, approved approvals) uint64 {
+	if _, ok := approved[p]; !ok {
+		return 0
+	}
+	survivor, _ := s.survivor(p)
+	return survivor.Store
 }
 
 // salvageReach is how many of a store's partitions an order names on each side. Without a limit, a table's orders would grow with the square of its size.
 const salvageReach = 128
 
 // neighbours returns the table's other partitions that have a member on the store, and the highest generation of those that are lost.
-// A survivor that has missed a split may hold their only copy too.
-func (s *Losses) neighbours(now time.Duration, p *partition, store uint64) (all []*wire.SalvageNeighbour, generation uint64) {
+// A survivor that has missed a split may hold their only copy too. Those that are to be salvaged from a later copy are left out.
+func (s *Losses) neighbours(now time.Duration, p *partition, store uint64, approved approvals) (all []*wire.SalvageNeighbour, generation uint64) {
 	var held []*partition
 	for other := range p.table.all() {
-		if other.route.Desc.MemberOn(store) != nil {
+		if source := s.source(other, approved); other.route.Desc.MemberOn(store) != nil && (source == 0 || source == store) {
 			held = append(held, other)
 		}
 	}
@@ -198,7 +211,7 @@ func (s *Losses) neighbours(now time.Duration, p *partition, store uint64) (all 
 		if other == p {
 			continue
 		}
-		lost := s.onlyOn(other, store) && s.checkSalvage(now, other) == nil
+		lost := s.source(other, approved) == store && s.checkTurn(now, other) == nil
 		all = append(all, &wire.SalvageNeighbour{First: other.span.First, Last: other.span.Last, Slice: sliceOf(other), Lost: lost})
 		if lost {
 			generation = max(generation, other.route.Desc.Generation)

@@ -20,7 +20,7 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 		moving           bool // the other half is moving too, and its newcomer has no data
 		arrived          bool // or has all of it
 		refused          bool // an earlier order went to the older, which refused it
-		newerWins, alone bool // alone: the older has the only copy of the other half
+		newerWins, alone bool // alone: the other half is lost too, and has a member on the older
 	}{
 		"the newcomer has a longer log":                    {older: held(1, 2, lower, 1, 5), newer: held(1, 4, lower, 1, 9), newerWins: true},
 		"or a later one":                                   {older: held(1, 2, lower, 1, 9), newer: held(1, 4, lower, 2, 5), newerWins: true},
@@ -28,8 +28,8 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 		"or no data":                                       {older: held(1, 2, lower, 1, 5)},
 		"the other has no data":                            {newer: held(1, 4, lower, 1, 5), newerWins: true},
 		"or has missed a split":                            {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), newerWins: true},
-		"and is all that another piece has":                {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true},
-		"even if that is moving too":                       {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true, moving: true},
+		"and is all that another piece has":                {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true, newerWins: true},
+		"even if that is moving too":                       {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true, moving: true, newerWins: true},
 		"unless its newcomer has it":                       {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true, moving: true, arrived: true, newerWins: true},
 		"the other has refused, and then dropped its copy": {newer: held(1, 4, lower, 1, 5), refused: true, newerWins: true},
 	} {
@@ -59,20 +59,21 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 			w.run(2 * silence)
 			w.declareLost(holders[:2]...)
 
-			// salvage runs the command twice at once, and returns where the lower half's orders went.
-			salvage := func(ofOlder, ofNewer *wire.HeldLog) (addresses []string) {
-				for range 2 {
-					lost, err := w.Losses.Salvage(w.clock, &wire.SalvageOrders{Tables: []string{"pool"}})
-					if err != nil || len(lost.Partitions) == 0 || lost.Partitions[0].Obstacle != "" {
-						t.Fatal(lost, err)
+			// salvage does what one round of the command does, twice at once, and returns the orders for each half.
+			salvage := func(ofOlder, ofNewer *wire.HeldLog) (orders [2][]Command) {
+				tell := func(told *wire.SalvageOrders) (lost *wire.LostPartitions) {
+					for range 2 {
+						var err error
+						if lost, err = w.Losses.Salvage(w.clock, told); err != nil || len(lost.Partitions) == 0 {
+							t.Fatal(lost, err)
+						}
 					}
-				}
-				for range 3 {
 					for _, e := range w.commit() {
 						log := ofOlder
 						switch {
-						case e.Op.GetSalvage() != nil && e.Op.Hash == 0:
-							addresses = append(addresses, e.Address)
+						case e.Op.GetSalvage() != nil:
+							half := min(e.Op.Hash, 1)
+							orders[half] = append(orders[half], e)
 							w.Answer(w.clock, e, &wire.AdminResult{Error: "refused"})
 							continue
 						case e.Op.GetDescribeLog() == nil:
@@ -87,13 +88,35 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 						}
 						w.Answer(w.clock, e, &wire.AdminResult{Status: wire.AdminResult_OK, Log: log})
 					}
+					return lost
 				}
-				return addresses
+				tell(&wire.SalvageOrders{Choose: []string{"pool"}})
+				listed := tell(new(wire.SalvageOrders)).Partitions
+				if len(orders[0])+len(orders[1]) > 0 || listed[0].Obstacle != "" || listed[0].Unchosen {
+					t.Fatalf("before any approval it has ordered %v, and lists %v", orders, listed)
+				}
+				tell(&wire.SalvageOrders{Approved: listed})
+				return orders
 			}
 			if c.refused {
 				salvage(held(1, 4, lower, 1, 9), c.newer)
 			}
-			salvaged := salvage(c.older, c.newer)
+			orders := salvage(c.older, c.newer)
+			if c.alone && !c.arrived { // the older must first keep the upper half, and only that
+				if len(orders[0]) > 0 || len(orders[1]) == 0 {
+					t.Fatalf("the lower half hasn't waited for the upper: %v", orders)
+				}
+				for _, e := range orders[1] {
+					if order := e.Op.GetSalvage(); e.Address != older.id.Address || order.LostFirst != upper.desc.First || len(order.Neighbours) > 0 {
+						t.Fatalf("%s is told %v", e.Address, order)
+					}
+				}
+				orders = salvage(nil, c.newer)
+			}
+			var salvaged []string
+			for _, e := range orders[0] {
+				salvaged = append(salvaged, e.Address)
+			}
 			want := older
 			if c.newerWins {
 				want = newer

@@ -2,114 +2,93 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
-
-	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
 )
 
-// A partition that was moving when it was lost can have two survivors. The one to salvage is chosen for all of a table's partitions
-// together, since a replica that has missed a split holds several. A new control process would choose the same after a salvage,
-// which puts its replica far ahead of any other.
-
-// rivals are a lost partition's route when its survivors were asked, and their answers. One without data has no log.
-type rivals struct {
-	route   *wire.Route
-	members []*wire.Member // the older, and the newer
-	logs    [2]*wire.HeldLog
-	heard   int
+// A choice is between the two survivors that a partition can have if it was moving when it was lost. The later copy always wins.
+// It may be made again at any time, even by a new control process, since a salvage puts its replica far ahead of any other.
+type choice struct {
+	winner, loser *wire.Member
+	loserHolds    *wire.Descriptor // nil if it has no data
 }
 
-func (s *Losses) contested(p *partition) bool {
-	_, settled := s.survivor(p)
-	return !settled && s.nodes.beyondRepair(p.route.Desc)
+// survivors returns the members whose disks are left, in the order in which they joined.
+func (s *Losses) survivors(p *partition) []*wire.Member {
+	return slices.DeleteFunc(slices.Clone(p.route.Desc.Members), s.nodes.gone)
 }
 
-// chooseSurvivors asks the survivors of one table's contested partitions what they hold, and then salvages all that are ready.
-func (s *Losses) chooseSurvivors(now time.Duration, ready []*partition) {
-	asked, awaited := map[*partition]*rivals{}, 0
-	for _, p := range ready {
-		r := &rivals{route: p.route}
-		if asked[p] = r; s.contested(p) {
-			all := s.survivors(p)
-			r.members = []*wire.Member{all[0], all[len(all)-1]}
-		}
-		for i, m := range r.members {
-			awaited++
-			op := &wire.AdminOp{Table: p.table.Table.Id, Hash: p.span.First, Kind: &wire.AdminOp_DescribeLog{DescribeLog: &wire.Empty{}}}
-			s.out.send(m.Address, op, func(now time.Duration, result *wire.AdminResult) {
-				if succeeded(result) {
-					r.logs[i] = result.Log
-					r.heard++
-				} else {
-					p.unsalvaged = cmp.Or(result.GetError(), m.Address+" didn't answer")
-				}
-				if awaited--; awaited == 0 {
-					s.salvageChosen(now, ready, asked)
-				}
-			})
-		}
-	}
-	if awaited == 0 {
-		s.salvageChosen(now, ready, asked)
+// survivor returns the member to salvage, or nil, and whether that is settled.
+// It is the same whichever nodes are up, so that no partition is salvaged twice.
+func (s *Losses) survivor(p *partition) (_ *wire.Member, settled bool) {
+	switch all := s.survivors(p); {
+	case len(all) == 0:
+		return nil, true
+	case p.chosen != nil && !s.nodes.gone(p.chosen.winner):
+		return p.chosen.winner, true
+	default:
+		return all[0], len(all) == 1
 	}
 }
 
-func (s *Losses) salvageChosen(now time.Duration, ready []*partition, asked map[*partition]*rivals) {
-	ready = slices.DeleteFunc(ready, func(p *partition) bool { // it may have been salvaged meanwhile, or have come back to life
-		current, _ := p.table.partitions.Get(p.span.First)
-		return current != p || !p.route.Desc.EqualVT(asked[p].route.Desc) || asked[p].heard < len(asked[p].members)
-	})
-	for _, p := range ready {
-		if r := asked[p]; r.heard > 0 && s.contested(p) {
-			p.toSalvage = r.members[0].Store
-			if r.newerIsAhead(p) && !s.neededWhole(now, p, asked) {
-				p.toSalvage = r.members[1].Store
+// chooseSurvivor forgets what has been tried for a lost partition. If it has two survivors, it asks them what they hold.
+func (s *Losses) chooseSurvivor(p *partition) {
+	p.chosen, p.unsalvaged = nil, ""
+	all, desc := s.survivors(p), p.route.Desc
+	if len(all) < 2 {
+		return
+	}
+	rivals := []*wire.Member{all[0], all[len(all)-1]}
+	logs, heard := make([]*wire.HeldLog, len(rivals)), 0
+	for i, m := range rivals {
+		op := &wire.AdminOp{Table: p.table.Table.Id, Hash: p.span.First, Kind: &wire.AdminOp_DescribeLog{DescribeLog: &wire.Empty{}}}
+		s.out.send(m.Address, op, func(_ time.Duration, result *wire.AdminResult) {
+			if !succeeded(result) {
+				p.unsalvaged = cmp.Or(result.GetError(), m.Address+" didn't answer")
+				return
 			}
-		}
+			logs[i] = result.Log
+			if heard++; heard < len(rivals) || !p.route.Desc.EqualVT(desc) {
+				return
+			}
+			if later(logs[1], logs[0]) {
+				p.chosen = &choice{rivals[1], rivals[0], logs[0].GetApplied()}
+			} else {
+				p.chosen = &choice{rivals[0], rivals[1], logs[1].GetApplied()}
+			}
+		})
 	}
-	for _, p := range ready {
-		if s.contested(p) { // an earlier choice has been refused meanwhile
+}
+
+// later reports whether one replica holds more of a hash's history than another. One without data has no log.
+func later(a, b *wire.HeldLog) bool {
+	switch {
+	case a == nil || b == nil:
+		return a != nil
+	case a.Applied.Id != b.Applied.Id:
+		return a.Applied.Generation > b.Applied.Generation
+	}
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex)) > 0
+}
+
+// checkTurn makes a partition wait while its other survivor has missed a split, and may have the best copy of another piece. That node would
+// delete its whole range, were it sent this one. Any piece without a leader counts, since its other disks may yet be declared lost.
+// Once such a piece has been salvaged, the node holds no more than that, which the next choice finds.
+func (s *Losses) checkTurn(now time.Duration, p *partition) error {
+	c := p.chosen
+	if c == nil || c.loserHolds == nil || s.nodes.gone(c.loser) || s.nodes.gone(c.winner) {
+		return nil
+	}
+	for _, other := range p.table.partitions.Overlapping(c.loserHolds.Range()) {
+		if other == p || other.route.Desc.MemberOn(c.loser.Store) == nil || s.nodes.led(now, other) {
 			continue
 		}
-		err := s.checkSalvage(now, p)
-		if err == nil {
-			err = s.salvage(now, p)
-		}
-		if err != nil {
-			p.unsalvaged = status.Convert(err).Message()
+		if survivor, settled := s.survivor(other); !s.nodes.beyondRepair(other.route.Desc) || !settled || survivor.GetStore() == c.loser.Store {
+			return fmt.Errorf("%v may need the old copy on %s, and must go first: salvage it, bring its nodes back, or declare them lost", other.span, c.loser.Address)
 		}
 	}
-}
-
-// newerIsAhead reports whether the newer one holds just this partition, and more of its history. It accepts nil.
-func (r *rivals) newerIsAhead(p *partition) bool {
-	if r == nil || r.heard < len(r.logs) {
-		return false
-	}
-	older, newer := r.logs[0], r.logs[1]
-	switch {
-	case newer == nil || newer.Applied.Range() != p.span:
-		return false
-	case older == nil:
-		return true
-	case older.Applied.Id != newer.Applied.Id:
-		return older.Applied.Generation < newer.Applied.Generation
-	}
-	return cmp.Or(cmp.Compare(older.LastTerm, newer.LastTerm), cmp.Compare(older.LastIndex, newer.LastIndex)) < 0
-}
-
-// neededWhole reports whether the older survivor has missed a split, and may have the only copy of another piece. It would delete that, were it
-// sent this one. Any piece without a leader counts, since its other disks may yet be declared lost, unless its newcomer is known to hold it.
-func (s *Losses) neededWhole(now time.Duration, p *partition, asked map[*partition]*rivals) bool {
-	older, held := asked[p].members[0], asked[p].logs[0]
-	for other := range p.table.all() {
-		if held != nil && other != p && other.span.Overlaps(held.Applied.Range()) && other.route.Desc.MemberOn(older.Store) != nil &&
-			!s.nodes.led(now, other) && !asked[other].newerIsAhead(other) {
-			return true
-		}
-	}
-	return false
+	return nil
 }

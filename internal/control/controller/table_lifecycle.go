@@ -32,7 +32,7 @@ type progress struct {
 	listed            bool          // its writes, for a table that is being deleted
 	listingSince      time.Duration // when it was first asked for them
 	unsalvaged        string        // why the last order to salvage it failed
-	toSalvage         uint64        // the store of the one chosen, if it has two survivors
+	chosen            *choice       // if it is lost, and has two survivors
 	tries             int
 	notBefore         time.Duration
 }

@@ -145,7 +145,7 @@ func (m *partitionMap) renew(now time.Duration, p *partition, desc *wire.Descrip
 	if before, ok := p.table.partitions.Get(p.span.First - 1); ok && p.span.First > desc.First && before.route.Desc.Generation == desc.Generation {
 		p = m.join(now, before, p)
 	}
-	p.granting, p.invited, p.toSalvage = 0, nil, 0
+	p.granting, p.invited, p.chosen = 0, nil, nil
 	m.out.put(partitionKey(p.id()), desc)
 	return p
 }

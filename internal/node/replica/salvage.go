@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"iter"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,14 +19,14 @@ const salvageLeap = 1 << 20
 // Salvage returns the successor of a group's last replica, which must never be used again.
 //
 // No entry can commit without a majority, so the new voters are written straight into the state. They start with no data, like the
-// members of a piece who have missed its split, and so can elect only this one. It then commits its log as far as soundUpTo, and sends them snapshots.
+// members of a piece who have missed its split, and so can elect only this one. It then commits its log as far as keepTo, and sends them snapshots.
 // Any split, merge or move that is still in that log is of an earlier generation, and has no effect.
-func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage) *Replica {
+func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage, keepTo uint64) *Replica {
 	host := old.host
 	state, record := decree(old, order)
 	// They come after the writes that are in the log, and before the replica leads: under those that it has, items might expire.
 	settings := &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
-	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(soundUpTo(old, order) + 1), Data: encodeCommand(host.Level(), state, settings)}})
+	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(keepTo + 1), Data: encodeCommand(host.Level(), state, settings)}})
 
 	return StartSalvaged(now, host, owner, Stored{old.name, record, state})
 }
@@ -34,33 +36,15 @@ func Held(r *Replica) *wire.HeldLog {
 	return &wire.HeldLog{Applied: r.state.Desc, LastTerm: r.log.last.term, LastIndex: r.log.last.index}
 }
 
-// soundUpTo returns how much of its log a survivor keeps. An entry that it doesn't know to be committed may have been acknowledged.
-// But a later leader may have overwritten it, and told its client that the write had failed. The operator has accepted
-// that writes are lost, and not that such a one appears. So those entries go if the group may well have gone on without them.
-func soundUpTo(r *Replica, order *wire.Salvage) uint64 {
-	last, record, committed := r.log.last, r.log.record, knownCommitted(r, order)
-	if record.Term > last.term || order.Term > last.term || order.Partition != 0 && order.Partition != r.name.Partition {
-		return committed
-	}
-	for record.Vote == r.name.Replica && last.index > committed { // what it proposed itself may never have left it
-		if term, _ := r.log.Term(last.index); term != last.term {
-			break
-		}
-		last.index--
-	}
-	return last.index
-}
-
-// knownCommitted returns how much of a survivor's log is committed, by its own record or by a later split or merge.
-// An entry of that one's term, and no later, comes from the same leader's log.
-func knownCommitted(r *Replica, order *wire.Salvage) uint64 {
-	committed := min(r.commit, r.log.last.index)
-	for _, proof := range lineage.Committed(&wire.Descriptor{Id: order.Partition, Lineage: order.Lineage}, r.name.Partition) {
-		if p := (position{proof.Term, min(proof.Index, r.log.last.index)}); r.awaitsCommit(p) {
-			committed = max(committed, p.index)
+// KeepTo returns how much of its log the order tells a survivor to keep. It fails if the log isn't as the operator saw it.
+func KeepTo(r *Replica, order *wire.Salvage) (uint64, error) {
+	last := r.log.last
+	for _, v := range order.Verdicts {
+		if v.Partition == r.name.Partition && (position{v.LastTerm, v.LastIndex}) == last && min(r.commit, last.index) <= v.KeepTo && v.KeepTo <= last.index {
+			return v.KeepTo, nil
 		}
 	}
-	return committed
+	return 0, errors.New("its last replica's log has changed since it was reviewed: run this again")
 }
 
 // decree returns a replica's state and record, with the order's voters.
@@ -95,9 +79,9 @@ func StartSalvaged(now time.Duration, host Host, owner Owner, s Stored) *Replica
 //
 // No descriptor of the new generation may ever cover the rest, or it would displace healthy partitions. So the log is applied
 // here, and the pieces begin with none. A piece with the first hash takes the old replica's name. If there is none, that one lives on without data.
-func SalvagePieces(now time.Duration, old *Replica, order *wire.Salvage, lost []*wire.Descriptor) (pieces []Stored) {
+func SalvagePieces(now time.Duration, old *Replica, order *wire.Salvage, keepTo uint64, lost []*wire.Descriptor) (pieces []Stored) {
 	state, record := decree(old, order)
-	applyRest(old, state, soundUpTo(old, order), &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}})
+	applyRest(old, state, keepTo, &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}})
 	state.Applied, state.AppliedTerm = old.log.last.index+1, record.Term
 	record.Truncated, record.TruncatedTerm, record.Shared = state.Applied, state.AppliedTerm, nil
 
@@ -123,23 +107,35 @@ func SalvagePieces(now time.Duration, old *Replica, order *wire.Salvage, lost []
 
 // applyRest applies to a decreed state the commands that the replica has only logged, up to an index, and then one more.
 func applyRest(old *Replica, state *wire.PartitionState, upTo uint64, last *wire.Command) {
-	machine := stateMachine{state: state} // which needs no owner, since no split or merge is of its generation
-	apply := func(cmd *wire.Command) {
-		if !machine.applyCommand(old.host.Batch(), cmd) {
-			partition.Skipped(state, cmd)
-		}
+	for cmd := range commandsAfter(old, state, upTo) {
+		applyOutdated(old.host.Batch(), state, cmd)
 	}
-	for next := state.Applied + 1; next <= upTo; {
-		entries, err := old.log.Entries(next, upTo+1, maxApplyBytes)
-		must(err)
-		for _, e := range entries {
-			if e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 {
-				apply(decodeCommand(e.Data))
+	applyOutdated(old.host.Batch(), state, last)
+}
+
+// applyOutdated applies a command to a state of a later generation. That needs no owner, since no split or merge takes effect.
+func applyOutdated(batch store.ReadWriter, state *wire.PartitionState, cmd *wire.Command) (took bool) {
+	machine := stateMachine{state: state}
+	if took = machine.applyCommand(batch, cmd); !took {
+		partition.Skipped(state, cmd)
+	}
+	return took
+}
+
+// commandsAfter yields the logged commands that a state hasn't applied, up to an index. It moves the state's applied index to each in turn.
+func commandsAfter(r *Replica, state *wire.PartitionState, upTo uint64) iter.Seq[*wire.Command] {
+	return func(yield func(*wire.Command) bool) {
+		for state.Applied < upTo {
+			entries, err := r.log.Entries(state.Applied+1, upTo+1, maxApplyBytes)
+			must(err)
+			for _, e := range entries {
+				state.Applied = e.GetIndex()
+				if e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 && !yield(decodeCommand(e.Data)) {
+					return
+				}
 			}
 		}
-		next += uint64(len(entries))
 	}
-	apply(last)
 }
 
 // discardAround deletes a partition's data, except in these parts of its range, which are in order.

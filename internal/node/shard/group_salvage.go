@@ -17,10 +17,11 @@ func salvage(s *Shard, op *wire.AdminOp) error {
 		return errors.New("its last replica's node has restarted meanwhile")
 	}
 	var groups []*group
+	keepTo := map[*group]uint64{}
 	for hash := op.Hash; ; {
 		g := s.tables.holder(op.Table, hash)
 		if g == nil {
-			return errors.New("its last replica has no data for hash " + keyspace.Format(hash) + ": restore a backup")
+			return errors.New("nothing is left of it, since its last replica has no data for hash " + keyspace.Format(hash) + ": restore a backup")
 		}
 		leader, _ := g.replica.Leader()
 		switch desc := g.applied(); {
@@ -30,6 +31,10 @@ func salvage(s *Shard, op *wire.AdminOp) error {
 		case !allLost(desc, order) && neededNearby(desc, order):
 			return errors.New("its last replica has missed a split, and another piece may still need it: bring that piece's nodes back, or declare them lost")
 		default:
+			var err error
+			if keepTo[g], err = replica.KeepTo(g.replica, order); err != nil {
+				return err
+			}
 			groups = append(groups, g)
 		}
 		if g.applied().Last >= order.Last {
@@ -40,13 +45,22 @@ func salvage(s *Shard, op *wire.AdminOp) error {
 	for _, old := range groups {
 		s.cfg.Log.Warn("an operator has salvaged a partition from its last replica", old.logAttrs()...)
 		if !allLost(old.applied(), order) {
-			salvagePieces(old, order, lostPieces(old.applied(), op))
+			salvagePieces(old, order, keepTo[old], lostPieces(old.applied(), op))
 			continue
 		}
 		old.retire()
-		s.add(old.name, func(g *group) *replica.Replica { return replica.Salvage(s.now, old.replica, g, order) })
+		s.add(old.name, func(g *group) *replica.Replica { return replica.Salvage(s.now, old.replica, g, order, keepTo[old]) })
 	}
 	return nil
+}
+
+// ReviewLog lists what a replica has logged and not applied. It returns nil if the shard has no data for the hash.
+func (s *Shard) ReviewLog(q *wire.LogQuestion) (*wire.LogPage, error) {
+	g := s.tables.holder(q.Lost.GetTable(), q.Hash)
+	if g == nil {
+		return nil, nil
+	}
+	return replica.Review(g.replica, q)
 }
 
 // heldLog accepts nil.
@@ -82,7 +96,7 @@ func lostPieces(held *wire.Descriptor, op *wire.AdminOp) (pieces []*wire.Descrip
 	return pieces
 }
 
-func salvagePieces(old *group, order *wire.Salvage, lost []*wire.Descriptor) {
+func salvagePieces(old *group, order *wire.Salvage, keepTo uint64, lost []*wire.Descriptor) {
 	s := old.s
 	if old.lead != nil {
 		old.resign()
@@ -94,7 +108,7 @@ func salvagePieces(old *group, order *wire.Salvage, lost []*wire.Descriptor) {
 		s.runQueue.add(old)
 	}
 	old.reclaim(old.replica.State())
-	for _, piece := range replica.SalvagePieces(s.now, old.replica, order, lost) {
+	for _, piece := range replica.SalvagePieces(s.now, old.replica, order, keepTo, lost) {
 		s.add(piece.Name, func(g *group) *replica.Replica { return replica.StartSalvaged(s.now, s.host, g, piece) })
 	}
 }

@@ -1,9 +1,14 @@
 package shard
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
@@ -18,12 +23,53 @@ func (st *stage) orderAt(name string, op *wire.AdminOp) (result *wire.AdminResul
 	return result
 }
 
-// salvageOp is for a table of which only the first of the voters has anything left.
+// review reads all of a replica's pages, and returns the last, with the writes that are in doubt.
+func (st *stage) review(name string, hash uint64, lost *wire.Descriptor) (page *wire.LogPage, doubtful []*wire.LoggedWrite) {
+	st.t.Helper()
+	q := &wire.LogQuestion{Lost: &wire.Descriptor{Table: testTable, Id: lost.GetId(), Lineage: lost.GetLineage()}, Hash: hash}
+	for page == nil || page.Resume != nil {
+		var err error
+		if page, err = st.actors[name].shard.ReviewLog(q); err != nil {
+			st.t.Fatal(err)
+		}
+		if page == nil {
+			return nil, nil
+		}
+		if page.SizeVT() > 2<<20 {
+			st.t.Fatalf("a page has %d bytes", page.SizeVT())
+		}
+		for _, w := range page.Writes {
+			if w.Index > page.Committed {
+				doubtful = append(doubtful, w)
+			}
+		}
+		q.Resume = page.Resume
+	}
+	return page, doubtful
+}
+
+func verdictOn(page *wire.LogPage, keepTo uint64) *wire.LogVerdict {
+	return &wire.LogVerdict{Partition: page.Log.Applied.Id, LastTerm: page.Log.LastTerm, LastIndex: page.Log.LastIndex, KeepTo: keepTo}
+}
+
+// dropping changes an order so that it keeps only what is known to be committed, and returns what it drops.
+func (st *stage) dropping(op *wire.AdminOp, lost *wire.Descriptor) []*wire.LoggedWrite {
+	order := op.GetSalvage()
+	page, doubtful := st.review(order.Voters[0].Address, op.Hash, lost)
+	order.Verdicts = []*wire.LogVerdict{verdictOn(page, page.Committed)}
+	return doubtful
+}
+
+// salvageOp is for a table of which only the first of the voters has anything left. It keeps all that the logs now hold.
 func (st *stage) salvageOp(voters ...string) *wire.AdminOp {
 	order := &wire.Salvage{Last: keyspace.All.Last, LostLast: keyspace.All.Last, Generation: 1 << 20}
 	order.Settings = st.holder(voters[0], 1).replica.State().Settings.CloneVT()
 	for _, name := range voters {
 		order.Voters = append(order.Voters, st.actors[name].self)
+	}
+	for _, g := range st.actors[voters[0]].shard.tables.byID[testTable].ranges.Overlapping(keyspace.All) {
+		page, _ := st.review(voters[0], g.applied().First, nil)
+		order.Verdicts = append(order.Verdicts, verdictOn(page, page.Log.LastIndex))
 	}
 	return &wire.AdminOp{Table: testTable, Generation: 100, Kind: &wire.AdminOp_Salvage{Salvage: order}}
 }
@@ -222,7 +268,7 @@ func TestASalvageGivesUpNoHashThatAnotherPieceNeeds(t *testing.T) {
 
 // b hears that the first piece has moved off it, and deletes its whole range before it has had a snapshot of the second.
 func TestAReplicaKeepsAMissedPieceUntilThatHasBeenSentToIt(t *testing.T) {
-	if knownbug.Fails(t, "K13", `has no data for hash 8000`) {
+	if knownbug.Fails(t, "K13", `nothing is left of it, since its last replica has no data for hash 8000`) {
 		return
 	}
 	st := newStage(t, "a", "b", "c", "d", "e")
@@ -245,7 +291,7 @@ func TestAReplicaKeepsAMissedPieceUntilThatHasBeenSentToIt(t *testing.T) {
 
 // The first piece has moved off the two lost disks, and sends b a snapshot, for which b deletes its whole range.
 func TestAReplicaKeepsALostPieceThoughItIsSentAnother(t *testing.T) {
-	if knownbug.Fails(t, "K13", `has no data for hash 8000`) {
+	if knownbug.Fails(t, "K13", `nothing is left of it, since its last replica has no data for hash 8000`) {
 		return
 	}
 	st := newStage(t, "a", "b", "c", "d", "e")
@@ -284,34 +330,83 @@ func (st *stage) logAlone(survivor string) *wire.AdminOp {
 	return st.salvageOp(survivor, "d", "e")
 }
 
-// A later leader may have told the write's client that it had failed.
-func TestASalvageStoresNoWriteThatMayHaveBeenOverwritten(t *testing.T) {
-	for name, c := range map[string]struct {
-		survivor        string
-		partition, term uint64
-	}{
-		"the survivor proposed it":      {survivor: "a"},
-		"control knows of a later term": {"b", firstPartition, 100},
-		"or of a later group":           {"b", firstPartition + 1, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			st := newStage(t, "a", "b", "c", "d", "e")
-			op := st.logAlone(c.survivor)
-			op.GetSalvage().Partition, op.GetSalvage().Term = c.partition, c.term
-			st.orderAt(c.survivor, op)
-			st.wantCount(1, 1)
-		})
+// No survivor can tell this write from one that was acknowledged. But a later leader may have told its client that it had failed.
+func TestASalvageStoresADoubtfulWriteOnlyOnTheOperatorsWord(t *testing.T) {
+	for _, survivor := range []string{"a", "b"} {
+		for choice, want := range map[string]int64{"drop": 1, "keep": 2} {
+			t.Run(survivor+" is told to "+choice, func(t *testing.T) {
+				st := newStage(t, "a", "b", "c", "d", "e")
+				op := st.logAlone(survivor)
+				if _, doubtful := st.review(survivor, 1, nil); len(doubtful) != 1 || bytes.Equal(doubtful[0].Stored, doubtful[0].Item) {
+					t.Fatalf("these are in doubt: %v", doubtful)
+				}
+				if choice == "drop" {
+					st.dropping(op, nil)
+				}
+				st.orderAt(survivor, op)
+				st.wantCount(1, want)
+			})
+		}
 	}
 }
 
-// b can't tell this write from one that was acknowledged. But a may have crashed before its sync, and then rejected a retry with c.
-func TestASalvageStoresNoOverwrittenWriteThoughControlMissedTheElection(t *testing.T) {
-	if knownbug.Fails(t, "D256", `is 2, want 1`) {
-		return
-	}
+func TestNoOrderIsObeyedUnlessItsVerdictFitsTheLog(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d", "e")
-	st.orderAt("b", st.logAlone("b"))
-	st.wantCount(1, 1)
+	op := st.logAlone("b")
+	page, _ := st.review("b", 1, nil)
+	for name, spoil := range map[string]func(*wire.LogVerdict){
+		"it is on another group":       func(v *wire.LogVerdict) { v.Partition++ },
+		"the log has grown":            func(v *wire.LogVerdict) { v.LastIndex--; v.KeepTo-- },
+		"its end has been overwritten": func(v *wire.LogVerdict) { v.LastTerm-- },
+		"it drops a committed entry":   func(v *wire.LogVerdict) { v.KeepTo = page.Committed - 1 },
+		"it keeps more than there is":  func(v *wire.LogVerdict) { v.KeepTo++ },
+	} {
+		spoilt := op.CloneVT()
+		if spoil(spoilt.GetSalvage().Verdicts[0]); st.orderAt("b", spoilt).Status == wire.AdminResult_OK {
+			t.Fatalf("b has obeyed, though %s", name)
+		}
+	}
+	order, _ := op.GetSalvage().MarshalVT()
+	older := &wire.AdminOp{Table: testTable, Generation: op.Generation}
+	if err := older.UnmarshalVT(protowire.AppendBytes(protowire.AppendTag(nil, 52, protowire.BytesType), order)); err != nil {
+		t.Fatal(err)
+	}
+	if st.orderAt("b", older).Status == wire.AdminResult_OK {
+		t.Fatal("b has obeyed an order of release 0.4")
+	}
+	if result := st.orderAt("b", op); result.Status != wire.AdminResult_OK {
+		t.Fatal(result.Error)
+	}
+	st.wantCount(1, 2)
+}
+
+func TestALongTailOfDoubtfulWritesIsListedInPages(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	const items = 12
+	large := item.Item(nil).With(item.Attribute{Name: "pad", Value: item.Binary(make([]byte, 300<<10))})
+	write := func(hash uint64, w *wire.Write) *wire.Request {
+		req := st.increment(hash)
+		req.Body, _ = w.MarshalVT()
+		return req
+	}
+	for hash := range uint64(items) {
+		st.do(write(hash, &wire.Write{Kind: wire.Write_PUT, Item: large}))
+	}
+	st.run(2 * time.Second)
+	hideCommits(st, "b", 0)
+	for hash := range uint64(items) {
+		st.do(write(hash, &wire.Write{Kind: wire.Write_DELETE}))
+	}
+	st.run(100 * time.Millisecond)
+	_, doubtful := st.review("b", 0, nil)
+	if len(doubtful) != items {
+		t.Fatalf("%d writes are in doubt, want %d", len(doubtful), items)
+	}
+	for i, w := range doubtful {
+		if w.Hash != uint64(i) || !bytes.Equal(w.Stored, large) || !w.Changes || len(w.Item) > 0 {
+			t.Errorf("write %d is to hash %d, and turns %d bytes into %d", i, w.Hash, len(w.Stored), len(w.Item))
+		}
+	}
 }
 
 // Only what a has applied shows that the last entry which it proposed was committed, and no later write comes to sync that.
@@ -330,22 +425,29 @@ func TestALeaderThatCrashesWhenQuietIsSalvagedWithItsLastWrite(t *testing.T) {
 	st.kill("b")
 	st.kill("c")
 	st.resume("a")
-	st.salvage("a", "d", "e")
+	st.run(10 * time.Second)
+	op := st.salvageOp("a", "d", "e")
+	if doubtful := st.dropping(op, nil); len(doubtful) > 0 {
+		t.Errorf("these are in doubt: %v", doubtful)
+	}
+	st.orderAt("a", op)
 	st.wantCount(1, 2)
 }
 
 // a's disk is then the same as if nobody else had logged the write.
 func TestALeaderThatCrashesAsItAnswersIsSalvagedWithThatWrite(t *testing.T) {
-	if knownbug.Fails(t, "D257", `is 1, want 2`) {
-		return
-	}
 	st := newStage(t, "a", "b", "c", "d", "e")
 	st.actors["a"].shard.cfg.SyncWithin = 20 * time.Millisecond
 	st.do(st.increment(1))
-	st.do(st.increment(1))
+	last := st.increment(1)
+	st.do(last)
 	st.kill("b")
 	st.kill("c")
 	st.resume("a")
+	_, doubtful := st.review("a", 1, nil)
+	if !slices.ContainsFunc(doubtful, func(w *wire.LoggedWrite) bool { return bytes.Equal(w.RequestId, last.RequestId) && w.Changes }) {
+		t.Errorf("the last write is not among %v", doubtful)
+	}
 	st.salvage("a", "d", "e")
 	st.wantCount(1, 2)
 }
@@ -359,7 +461,9 @@ func TestASplitShowsThatItsLeadersEarlierWritesWereCommitted(t *testing.T) {
 	st.kill("c")
 	st.resume("b")
 	op := st.salvageOp("b", "d", "e")
-	op.GetSalvage().Partition, op.GetSalvage().Lineage = piece.Id, piece.Lineage
+	if doubtful := st.dropping(op, piece); len(doubtful) > 0 {
+		t.Errorf("these are in doubt: %v", doubtful)
+	}
 	st.orderAt("b", op)
 	st.wantCount(loggedSplitAt, 1)
 }
@@ -368,8 +472,10 @@ func TestASplitOfALaterTermVouchesForNoWrite(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d", "e")
 	op := st.logAlone("b")
 	held := heldLog(st.holder("b", 1))
-	op.GetSalvage().Partition = firstPartition + 1
-	op.GetSalvage().Lineage = []*wire.Reshaping{{Partition: firstPartition, Term: held.LastTerm + 1, Index: held.LastIndex + 1}}
+	piece := &wire.Descriptor{Id: firstPartition + 1, Lineage: []*wire.Reshaping{{Partition: firstPartition, Term: held.LastTerm + 1, Index: held.LastIndex + 1}}}
+	if doubtful := st.dropping(op, piece); len(doubtful) != 1 {
+		t.Errorf("these are in doubt: %v", doubtful)
+	}
 	st.orderAt("b", op)
 	st.wantCount(1, 1)
 }

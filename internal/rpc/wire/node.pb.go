@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27, 0}
+	return file_node_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Deposit_Part int32
@@ -118,7 +118,7 @@ func (x Deposit_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deposit_Part.Descriptor instead.
 func (Deposit_Part) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{36, 0}
+	return file_node_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // An Identity names one run of one store.
@@ -2223,7 +2223,7 @@ type AdminOp_ReleaseCut struct {
 }
 
 type AdminOp_Salvage struct {
-	Salvage *Salvage `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"` // the node with a partition's last replica: answered once synced. The generation is the latest that control knows
+	Salvage *Salvage `protobuf:"bytes,54,opt,name=salvage,proto3,oneof"` // the node with a partition's last replica: answered once synced. The generation is the latest that control knows
 }
 
 type AdminOp_DescribeLog struct {
@@ -2423,12 +2423,9 @@ type Salvage struct {
 	DateMs     int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
 	Settings   *Settings   `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"` // the table's, which the survivor may have missed
 	// The rest is for a survivor that has missed a split, and holds more than the lost hashes.
-	Slice      float64             `protobuf:"fixed64,8,opt,name=slice,proto3" json:"slice,omitempty"`         // the partition's
-	Neighbours []*SalvageNeighbour `protobuf:"bytes,9,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // any other hashes have moved off its store
-	// The group that last had the hashes, and the latest of its terms that control has heard of.
-	Partition     uint64       `protobuf:"fixed64,10,opt,name=partition,proto3" json:"partition,omitempty"`
-	Term          uint64       `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
-	Lineage       []*Reshaping `protobuf:"bytes,12,rep,name=lineage,proto3" json:"lineage,omitempty"` // that group's, which shows entries of its forebears to be committed
+	Slice         float64             `protobuf:"fixed64,8,opt,name=slice,proto3" json:"slice,omitempty"`         // the partition's
+	Neighbours    []*SalvageNeighbour `protobuf:"bytes,9,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // any other hashes have moved off its store, or have a later copy elsewhere
+	Verdicts      []*LogVerdict       `protobuf:"bytes,13,rep,name=verdicts,proto3" json:"verdicts,omitempty"`    // one for each of the survivor's replicas that have the hashes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2526,25 +2523,80 @@ func (x *Salvage) GetNeighbours() []*SalvageNeighbour {
 	return nil
 }
 
-func (x *Salvage) GetPartition() uint64 {
+func (x *Salvage) GetVerdicts() []*LogVerdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+// A LogVerdict says how much of a last replica's log to keep. It holds only while the log ends where it did when it was reviewed.
+type LogVerdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	KeepTo        uint64                 `protobuf:"varint,4,opt,name=keep_to,json=keepTo,proto3" json:"keep_to,omitempty"` // an index
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogVerdict) Reset() {
+	*x = LogVerdict{}
+	mi := &file_node_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogVerdict) ProtoMessage() {}
+
+func (x *LogVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogVerdict.ProtoReflect.Descriptor instead.
+func (*LogVerdict) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LogVerdict) GetPartition() uint64 {
 	if x != nil {
 		return x.Partition
 	}
 	return 0
 }
 
-func (x *Salvage) GetTerm() uint64 {
+func (x *LogVerdict) GetLastTerm() uint64 {
 	if x != nil {
-		return x.Term
+		return x.LastTerm
 	}
 	return 0
 }
 
-func (x *Salvage) GetLineage() []*Reshaping {
+func (x *LogVerdict) GetLastIndex() uint64 {
 	if x != nil {
-		return x.Lineage
+		return x.LastIndex
 	}
-	return nil
+	return 0
+}
+
+func (x *LogVerdict) GetKeepTo() uint64 {
+	if x != nil {
+		return x.KeepTo
+	}
+	return 0
 }
 
 // A SalvageNeighbour is another partition that may need what the survivor holds of it.
@@ -2560,7 +2612,7 @@ type SalvageNeighbour struct {
 
 func (x *SalvageNeighbour) Reset() {
 	*x = SalvageNeighbour{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2624,7 @@ func (x *SalvageNeighbour) String() string {
 func (*SalvageNeighbour) ProtoMessage() {}
 
 func (x *SalvageNeighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2637,7 @@ func (x *SalvageNeighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageNeighbour.ProtoReflect.Descriptor instead.
 func (*SalvageNeighbour) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SalvageNeighbour) GetFirst() uint64 {
@@ -2626,7 +2678,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2690,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2703,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2678,7 +2730,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2742,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2755,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2739,7 +2791,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2803,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2816,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2856,7 +2908,7 @@ type HeldLog struct {
 
 func (x *HeldLog) Reset() {
 	*x = HeldLog{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2920,7 @@ func (x *HeldLog) String() string {
 func (*HeldLog) ProtoMessage() {}
 
 func (x *HeldLog) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2933,7 @@ func (x *HeldLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLog.ProtoReflect.Descriptor instead.
 func (*HeldLog) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HeldLog) GetApplied() *Descriptor {
@@ -2926,7 +2978,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +2990,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3003,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -3064,7 +3116,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3128,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3141,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -3251,7 +3303,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3315,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3328,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{31}
+	return file_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -3511,7 +3563,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3575,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3588,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{32}
+	return file_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -3649,7 +3701,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3713,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3726,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{33}
+	return file_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3709,7 +3761,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3773,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3786,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{34}
+	return file_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3761,7 +3813,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[35]
+	mi := &file_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3825,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[35]
+	mi := &file_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3838,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{35}
+	return file_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3809,7 +3861,7 @@ type Deposit struct {
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_node_proto_msgTypes[36]
+	mi := &file_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +3873,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[36]
+	mi := &file_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +3886,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{36}
+	return file_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Deposit) GetPart() Deposit_Part {
@@ -3875,7 +3927,7 @@ type Deposits struct {
 
 func (x *Deposits) Reset() {
 	*x = Deposits{}
-	mi := &file_node_proto_msgTypes[37]
+	mi := &file_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3939,7 @@ func (x *Deposits) String() string {
 func (*Deposits) ProtoMessage() {}
 
 func (x *Deposits) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[37]
+	mi := &file_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3952,7 @@ func (x *Deposits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
 func (*Deposits) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{37}
+	return file_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Deposits) GetParts() []*Deposit {
@@ -4082,7 +4134,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xe4\t\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xea\t\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -4115,16 +4167,16 @@ const file_node_proto_rawDesc = "" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05merge\x124\n" +
 	"\vrelease_cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\n" +
 	"releaseCut\x120\n" +
-	"\asalvage\x184 \x01(\v2\x14.heatsink.v1.SalvageH\x00R\asalvage\x127\n" +
+	"\asalvage\x186 \x01(\v2\x14.heatsink.v1.SalvageH\x00R\asalvage\x127\n" +
 	"\fdescribe_log\x185 \x01(\v2\x12.heatsink.v1.EmptyH\x00R\vdescribeLogB\x06\n" +
-	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
+	"\x04kindJ\x04\b4\x105J\x04\b\x10\x10\x11\"\a\n" +
 	"\x05Empty\"-\n" +
 	"\x06Recall\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa5\x01\n" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xad\x03\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\x84\x03\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
@@ -4139,11 +4191,16 @@ const file_node_proto_rawDesc = "" +
 	"\x05slice\x18\b \x01(\x01R\x05slice\x12=\n" +
 	"\n" +
 	"neighbours\x18\t \x03(\v2\x1d.heatsink.v1.SalvageNeighbourR\n" +
-	"neighbours\x12\x1c\n" +
-	"\tpartition\x18\n" +
-	" \x01(\x06R\tpartition\x12\x12\n" +
-	"\x04term\x18\v \x01(\x04R\x04term\x120\n" +
-	"\alineage\x18\f \x03(\v2\x16.heatsink.v1.ReshapingR\alineage\"f\n" +
+	"neighbours\x123\n" +
+	"\bverdicts\x18\r \x03(\v2\x17.heatsink.v1.LogVerdictR\bverdictsJ\x04\b\n" +
+	"\x10\r\"\x7f\n" +
+	"\n" +
+	"LogVerdict\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x17\n" +
+	"\akeep_to\x18\x04 \x01(\x04R\x06keepTo\"f\n" +
 	"\x10SalvageNeighbour\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
@@ -4329,7 +4386,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(Deposit_Part)(0),        // 1: heatsink.v1.Deposit.Part
@@ -4357,37 +4414,37 @@ var file_node_proto_goTypes = []any{
 	(*Recall)(nil),           // 23: heatsink.v1.Recall
 	(*CreateReplica)(nil),    // 24: heatsink.v1.CreateReplica
 	(*Salvage)(nil),          // 25: heatsink.v1.Salvage
-	(*SalvageNeighbour)(nil), // 26: heatsink.v1.SalvageNeighbour
-	(*MergeOrder)(nil),       // 27: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 28: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 29: heatsink.v1.AdminResult
-	(*HeldLog)(nil),          // 30: heatsink.v1.HeldLog
-	(*RecentWrites)(nil),     // 31: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 32: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 33: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 34: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 35: heatsink.v1.NodeList
-	(*Membership)(nil),       // 36: heatsink.v1.Membership
-	(*Revocations)(nil),      // 37: heatsink.v1.Revocations
-	(*Deposit)(nil),          // 38: heatsink.v1.Deposit
-	(*Deposits)(nil),         // 39: heatsink.v1.Deposits
-	nil,                      // 40: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 41: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 42: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 43: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 44: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 45: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 46: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 47: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 48: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 49: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 50: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 51: heatsink.v1.Directory
-	(*Levels)(nil),           // 52: heatsink.v1.Levels
-	(*Settings)(nil),         // 53: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 54: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 55: heatsink.v1.Cut
-	(*Reshaping)(nil),        // 56: heatsink.v1.Reshaping
+	(*LogVerdict)(nil),       // 26: heatsink.v1.LogVerdict
+	(*SalvageNeighbour)(nil), // 27: heatsink.v1.SalvageNeighbour
+	(*MergeOrder)(nil),       // 28: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 29: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 30: heatsink.v1.AdminResult
+	(*HeldLog)(nil),          // 31: heatsink.v1.HeldLog
+	(*RecentWrites)(nil),     // 32: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 33: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 34: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 35: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 36: heatsink.v1.NodeList
+	(*Membership)(nil),       // 37: heatsink.v1.Membership
+	(*Revocations)(nil),      // 38: heatsink.v1.Revocations
+	(*Deposit)(nil),          // 39: heatsink.v1.Deposit
+	(*Deposits)(nil),         // 40: heatsink.v1.Deposits
+	nil,                      // 41: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 42: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 43: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 44: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 45: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 46: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 47: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 48: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 49: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 50: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 51: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 52: heatsink.v1.Directory
+	(*Levels)(nil),           // 53: heatsink.v1.Levels
+	(*Settings)(nil),         // 54: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 55: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 56: heatsink.v1.Cut
 	(*HeatReport)(nil),       // 57: heatsink.v1.HeatReport
 	(*DateRange)(nil),        // 58: heatsink.v1.DateRange
 	(*Route)(nil),            // 59: heatsink.v1.Route
@@ -4400,88 +4457,88 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	3,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	7,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	43, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	44, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	9,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	10, // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	44, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	45, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	46, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	45, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	46, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	47, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	11, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	12, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	47, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	48, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	49, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	48, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	49, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	50, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
 	16, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
 	17, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
 	8,  // 18: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
-	45, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	46, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	46, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	45, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	46, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	47, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	47, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	46, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	2,  // 23: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	50, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	51, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	51, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	52, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	13, // 26: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 27: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
 	21, // 28: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	52, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	29, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	53, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	30, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	20, // 31: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
 	24, // 32: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	53, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	54, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	22, // 34: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	28, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	29, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	22, // 36: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	22, // 37: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	51, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	52, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	22, // 39: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	46, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	47, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	23, // 41: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	37, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	39, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
-	54, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	27, // 45: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	55, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	38, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	40, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	55, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	28, // 45: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	56, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
 	25, // 47: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
 	22, // 48: heatsink.v1.AdminOp.describe_log:type_name -> heatsink.v1.Empty
-	46, // 49: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	53, // 50: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	51, // 51: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	47, // 49: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	54, // 50: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	52, // 51: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	2,  // 52: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	53, // 53: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
-	26, // 54: heatsink.v1.Salvage.neighbours:type_name -> heatsink.v1.SalvageNeighbour
-	56, // 55: heatsink.v1.Salvage.lineage:type_name -> heatsink.v1.Reshaping
+	54, // 53: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
+	27, // 54: heatsink.v1.Salvage.neighbours:type_name -> heatsink.v1.SalvageNeighbour
+	26, // 55: heatsink.v1.Salvage.verdicts:type_name -> heatsink.v1.LogVerdict
 	2,  // 56: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
 	0,  // 57: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	32, // 58: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	33, // 58: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
 	57, // 59: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	31, // 60: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	53, // 61: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	51, // 62: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	30, // 63: heatsink.v1.AdminResult.log:type_name -> heatsink.v1.HeldLog
-	46, // 64: heatsink.v1.HeldLog.applied:type_name -> heatsink.v1.Descriptor
+	32, // 60: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	54, // 61: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	52, // 62: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	31, // 63: heatsink.v1.AdminResult.log:type_name -> heatsink.v1.HeldLog
+	47, // 64: heatsink.v1.HeldLog.applied:type_name -> heatsink.v1.Descriptor
 	58, // 65: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
 	58, // 66: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
 	59, // 67: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
 	60, // 68: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
 	61, // 69: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	55, // 70: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	36, // 71: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	56, // 70: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	37, // 71: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
 	2,  // 72: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	52, // 73: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	32, // 74: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	32, // 75: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	40, // 76: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	46, // 77: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	41, // 78: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	37, // 79: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	39, // 80: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	53, // 73: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	33, // 74: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	33, // 75: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	41, // 76: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	47, // 77: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	42, // 78: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	38, // 79: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	40, // 80: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
 	21, // 81: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	35, // 82: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	36, // 83: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	42, // 84: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	36, // 82: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	37, // 83: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	43, // 84: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
 	1,  // 85: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	38, // 86: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	39, // 86: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
 	18, // 87: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
 	19, // 88: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
 	88, // [88:89] is the sub-list for method output_type
@@ -4551,7 +4608,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -358,8 +358,9 @@ func (x *OrphanedLock) GetKey() []byte {
 
 type SalvageOrders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []string               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
-	Reroute       []string               `protobuf:"bytes,2,rep,name=reroute,proto3" json:"reroute,omitempty"` // tables whose maps every router is to load afresh
+	Choose        []string               `protobuf:"bytes,3,rep,name=choose,proto3" json:"choose,omitempty"`     // tables whose lost partitions are each to have a survivor chosen, afresh
+	Approved      []*LostPartition       `protobuf:"bytes,4,rep,name=approved,proto3" json:"approved,omitempty"` // those to salvage, as they were listed, and with their verdicts
+	Reroute       []string               `protobuf:"bytes,2,rep,name=reroute,proto3" json:"reroute,omitempty"`   // tables whose maps every router is to load afresh
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,9 +395,16 @@ func (*SalvageOrders) Descriptor() ([]byte, []int) {
 	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *SalvageOrders) GetTables() []string {
+func (x *SalvageOrders) GetChoose() []string {
 	if x != nil {
-		return x.Tables
+		return x.Choose
+	}
+	return nil
+}
+
+func (x *SalvageOrders) GetApproved() []*LostPartition {
+	if x != nil {
+		return x.Approved
 	}
 	return nil
 }
@@ -413,6 +421,7 @@ type LostPartitions struct {
 	Partitions    []*LostPartition       `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	ReroutedAt    uint64                 `protobuf:"varint,2,opt,name=rerouted_at,json=reroutedAt,proto3" json:"rerouted_at,omitempty"`                                                   // the cursor at which a router has done so
 	Routers       map[string]uint64      `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the cursor that each has reached
+	Tables        map[string]*Table      `protobuf:"bytes,4,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`    // those of the partitions, by name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,14 +477,24 @@ func (x *LostPartitions) GetRouters() map[string]uint64 {
 	return nil
 }
 
+func (x *LostPartitions) GetTables() map[string]*Table {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 // A LostPartition has lost a majority of its disks.
 type LostPartition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
 	Last          uint64                 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
-	Survivor      string                 `protobuf:"bytes,4,opt,name=survivor,proto3" json:"survivor,omitempty"` // the node that has its last replica, if any has
-	Obstacle      string                 `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"` // why it can't be salvaged now
+	Survivor      string                 `protobuf:"bytes,4,opt,name=survivor,proto3" json:"survivor,omitempty"`  // the node that has its last replica, if any has
+	Obstacle      string                 `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`  // why it can't be salvaged now
+	Unchosen      bool                   `protobuf:"varint,6,opt,name=unchosen,proto3" json:"unchosen,omitempty"` // it has two survivors, and which is the later isn't known yet
+	Desc          *Descriptor            `protobuf:"bytes,7,opt,name=desc,proto3" json:"desc,omitempty"`          // the last that control heard of
+	Verdicts      []*LogVerdict          `protobuf:"bytes,8,rep,name=verdicts,proto3" json:"verdicts,omitempty"`  // only in an order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,12 +564,287 @@ func (x *LostPartition) GetObstacle() string {
 	return ""
 }
 
+func (x *LostPartition) GetUnchosen() bool {
+	if x != nil {
+		return x.Unchosen
+	}
+	return false
+}
+
+func (x *LostPartition) GetDesc() *Descriptor {
+	if x != nil {
+		return x.Desc
+	}
+	return nil
+}
+
+func (x *LostPartition) GetVerdicts() []*LogVerdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+type LogQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lost          *Descriptor            `protobuf:"bytes,1,opt,name=lost,proto3" json:"lost,omitempty"`     // names the table. Its lineage shows entries of its forebears to be committed
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`   // one of the replica's
+	Resume        *PartitionState        `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"` // from the page before
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogQuestion) Reset() {
+	*x = LogQuestion{}
+	mi := &file_operator_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogQuestion) ProtoMessage() {}
+
+func (x *LogQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
+func (*LogQuestion) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LogQuestion) GetLost() *Descriptor {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *LogQuestion) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *LogQuestion) GetResume() *PartitionState {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+// A LogPage is empty if the node has no data for the hash.
+type LogPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           *HeldLog               `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Committed     uint64                 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"` // entries after this index are in doubt
+	Writes        []*LoggedWrite         `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`        // in order, and only those that take effect if the log is kept
+	Resume        *PartitionState        `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`        // absent on the last page
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPage) Reset() {
+	*x = LogPage{}
+	mi := &file_operator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPage) ProtoMessage() {}
+
+func (x *LogPage) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
+func (*LogPage) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogPage) GetLog() *HeldLog {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *LogPage) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *LogPage) GetWrites() []*LoggedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *LogPage) GetResume() *PartitionState {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+// A LoggedWrite is what one log entry does to one item.
+type LoggedWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Stored        []byte                 `protobuf:"bytes,4,opt,name=stored,proto3" json:"stored,omitempty"` // the item as it is on the disk, and so before all the listed writes. Empty is no item
+	Changes       bool                   `protobuf:"varint,5,opt,name=changes,proto3" json:"changes,omitempty"`
+	Item          []byte                 `protobuf:"bytes,6,opt,name=item,proto3" json:"item,omitempty"` // what it leaves, if it changes the item
+	RequestId     []byte                 `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Combined      [][]byte               `protobuf:"bytes,8,rep,name=combined,proto3" json:"combined,omitempty"`         // of writes that share the entry, the log has only each one's WriteName
+	Prepares      uint64                 `protobuf:"fixed64,9,opt,name=prepares,proto3" json:"prepares,omitempty"`       // an attempt at a transaction. The change takes effect only if that commits
+	Commits       []uint64               `protobuf:"fixed64,10,rep,packed,name=commits,proto3" json:"commits,omitempty"` // attempts
+	Cancels       []uint64               `protobuf:"fixed64,11,rep,packed,name=cancels,proto3" json:"cancels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedWrite) Reset() {
+	*x = LoggedWrite{}
+	mi := &file_operator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedWrite) ProtoMessage() {}
+
+func (x *LoggedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedWrite.ProtoReflect.Descriptor instead.
+func (*LoggedWrite) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LoggedWrite) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LoggedWrite) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *LoggedWrite) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetStored() []byte {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetChanges() bool {
+	if x != nil {
+		return x.Changes
+	}
+	return false
+}
+
+func (x *LoggedWrite) GetItem() []byte {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetCombined() [][]byte {
+	if x != nil {
+		return x.Combined
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetPrepares() uint64 {
+	if x != nil {
+		return x.Prepares
+	}
+	return 0
+}
+
+func (x *LoggedWrite) GetCommits() []uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetCancels() []uint64 {
+	if x != nil {
+		return x.Cancels
+	}
+	return nil
+}
+
 var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x0eoperator.proto\x12\vheatsink.v1\x1a\n" +
-	"node.proto\"'\n" +
+	"\x0eoperator.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
+	"node.proto\x1a\x0fpartition.proto\"'\n" +
 	"\x05Trust\x12\x1e\n" +
 	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xfe\x02\n" +
 	"\vDiskTrusted\x12\x1f\n" +
@@ -576,32 +870,64 @@ const file_operator_proto_rawDesc = "" +
 	"\fOrphanedLock\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"A\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\x7f\n" +
 	"\rSalvageOrders\x12\x16\n" +
-	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
-	"\areroute\x18\x02 \x03(\tR\areroute\"\xed\x01\n" +
+	"\x06choose\x18\x03 \x03(\tR\x06choose\x126\n" +
+	"\bapproved\x18\x04 \x03(\v2\x1a.heatsink.v1.LostPartitionR\bapproved\x12\x18\n" +
+	"\areroute\x18\x02 \x03(\tR\arerouteJ\x04\b\x01\x10\x02\"\xfd\x02\n" +
 	"\x0eLostPartitions\x12:\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1a.heatsink.v1.LostPartitionR\n" +
 	"partitions\x12\x1f\n" +
 	"\vrerouted_at\x18\x02 \x01(\x04R\n" +
 	"reroutedAt\x12B\n" +
-	"\arouters\x18\x03 \x03(\v2(.heatsink.v1.LostPartitions.RoutersEntryR\arouters\x1a:\n" +
+	"\arouters\x18\x03 \x03(\v2(.heatsink.v1.LostPartitions.RoutersEntryR\arouters\x12?\n" +
+	"\x06tables\x18\x04 \x03(\v2'.heatsink.v1.LostPartitions.TablesEntryR\x06tables\x1a:\n" +
 	"\fRoutersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aM\n" +
+	"\vTablesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.heatsink.v1.TableR\x05value:\x028\x01\"\x85\x02\n" +
 	"\rLostPartition\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x06R\x04last\x12\x1a\n" +
 	"\bsurvivor\x18\x04 \x01(\tR\bsurvivor\x12\x1a\n" +
-	"\bobstacle\x18\x05 \x01(\tR\bobstacle2\x8f\x02\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\x12\x1a\n" +
+	"\bunchosen\x18\x06 \x01(\bR\bunchosen\x12+\n" +
+	"\x04desc\x18\a \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x123\n" +
+	"\bverdicts\x18\b \x03(\v2\x17.heatsink.v1.LogVerdictR\bverdicts\"\x83\x01\n" +
+	"\vLogQuestion\x12+\n" +
+	"\x04lost\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04lost\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x123\n" +
+	"\x06resume\x18\x03 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x06resume\"\xb6\x01\n" +
+	"\aLogPage\x12&\n" +
+	"\x03log\x18\x01 \x01(\v2\x14.heatsink.v1.HeldLogR\x03log\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x120\n" +
+	"\x06writes\x18\x03 \x03(\v2\x18.heatsink.v1.LoggedWriteR\x06writes\x123\n" +
+	"\x06resume\x18\x04 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x06resume\"\x9a\x02\n" +
+	"\vLoggedWrite\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x16\n" +
+	"\x06stored\x18\x04 \x01(\fR\x06stored\x12\x18\n" +
+	"\achanges\x18\x05 \x01(\bR\achanges\x12\x12\n" +
+	"\x04item\x18\x06 \x01(\fR\x04item\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\fR\trequestId\x12\x1a\n" +
+	"\bcombined\x18\b \x03(\fR\bcombined\x12\x1a\n" +
+	"\bprepares\x18\t \x01(\x06R\bprepares\x12\x18\n" +
+	"\acommits\x18\n" +
+	" \x03(\x06R\acommits\x12\x18\n" +
+	"\acancels\x18\v \x03(\x06R\acancels2\xcc\x02\n" +
 	"\bOperator\x129\n" +
 	"\tTrustDisk\x12\x12.heatsink.v1.Trust\x1a\x18.heatsink.v1.DiskTrusted\x12:\n" +
 	"\n" +
 	"AssessDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrusted\x12B\n" +
 	"\vSettleLocks\x12\x17.heatsink.v1.LockOrders\x1a\x1a.heatsink.v1.OrphanedLocks\x12H\n" +
-	"\rSalvageTables\x12\x1a.heatsink.v1.SalvageOrders\x1a\x1b.heatsink.v1.LostPartitionsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\rSalvageTables\x12\x1a.heatsink.v1.SalvageOrders\x1a\x1b.heatsink.v1.LostPartitions\x12;\n" +
+	"\tReviewLog\x12\x18.heatsink.v1.LogQuestion\x1a\x14.heatsink.v1.LogPageB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_operator_proto_rawDescOnce sync.Once
@@ -615,7 +941,7 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_operator_proto_goTypes = []any{
 	(*Trust)(nil),          // 0: heatsink.v1.Trust
 	(*DiskTrusted)(nil),    // 1: heatsink.v1.DiskTrusted
@@ -625,26 +951,47 @@ var file_operator_proto_goTypes = []any{
 	(*SalvageOrders)(nil),  // 5: heatsink.v1.SalvageOrders
 	(*LostPartitions)(nil), // 6: heatsink.v1.LostPartitions
 	(*LostPartition)(nil),  // 7: heatsink.v1.LostPartition
-	nil,                    // 8: heatsink.v1.LostPartitions.RoutersEntry
-	(*Empty)(nil),          // 9: heatsink.v1.Empty
+	(*LogQuestion)(nil),    // 8: heatsink.v1.LogQuestion
+	(*LogPage)(nil),        // 9: heatsink.v1.LogPage
+	(*LoggedWrite)(nil),    // 10: heatsink.v1.LoggedWrite
+	nil,                    // 11: heatsink.v1.LostPartitions.RoutersEntry
+	nil,                    // 12: heatsink.v1.LostPartitions.TablesEntry
+	(*Descriptor)(nil),     // 13: heatsink.v1.Descriptor
+	(*LogVerdict)(nil),     // 14: heatsink.v1.LogVerdict
+	(*PartitionState)(nil), // 15: heatsink.v1.PartitionState
+	(*HeldLog)(nil),        // 16: heatsink.v1.HeldLog
+	(*Table)(nil),          // 17: heatsink.v1.Table
+	(*Empty)(nil),          // 18: heatsink.v1.Empty
 }
 var file_operator_proto_depIdxs = []int32{
-	4, // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
-	7, // 1: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
-	8, // 2: heatsink.v1.LostPartitions.routers:type_name -> heatsink.v1.LostPartitions.RoutersEntry
-	0, // 3: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
-	9, // 4: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
-	2, // 5: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
-	5, // 6: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
-	1, // 7: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
-	1, // 8: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
-	3, // 9: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
-	6, // 10: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4,  // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
+	7,  // 1: heatsink.v1.SalvageOrders.approved:type_name -> heatsink.v1.LostPartition
+	7,  // 2: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
+	11, // 3: heatsink.v1.LostPartitions.routers:type_name -> heatsink.v1.LostPartitions.RoutersEntry
+	12, // 4: heatsink.v1.LostPartitions.tables:type_name -> heatsink.v1.LostPartitions.TablesEntry
+	13, // 5: heatsink.v1.LostPartition.desc:type_name -> heatsink.v1.Descriptor
+	14, // 6: heatsink.v1.LostPartition.verdicts:type_name -> heatsink.v1.LogVerdict
+	13, // 7: heatsink.v1.LogQuestion.lost:type_name -> heatsink.v1.Descriptor
+	15, // 8: heatsink.v1.LogQuestion.resume:type_name -> heatsink.v1.PartitionState
+	16, // 9: heatsink.v1.LogPage.log:type_name -> heatsink.v1.HeldLog
+	10, // 10: heatsink.v1.LogPage.writes:type_name -> heatsink.v1.LoggedWrite
+	15, // 11: heatsink.v1.LogPage.resume:type_name -> heatsink.v1.PartitionState
+	17, // 12: heatsink.v1.LostPartitions.TablesEntry.value:type_name -> heatsink.v1.Table
+	0,  // 13: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
+	18, // 14: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
+	2,  // 15: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
+	5,  // 16: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
+	8,  // 17: heatsink.v1.Operator.ReviewLog:input_type -> heatsink.v1.LogQuestion
+	1,  // 18: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
+	1,  // 19: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
+	3,  // 20: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
+	6,  // 21: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
+	9,  // 22: heatsink.v1.Operator.ReviewLog:output_type -> heatsink.v1.LogPage
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -652,14 +999,16 @@ func file_operator_proto_init() {
 	if File_operator_proto != nil {
 		return
 	}
+	file_control_proto_init()
 	file_node_proto_init()
+	file_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Operator_AssessDisk_FullMethodName    = "/heatsink.v1.Operator/AssessDisk"
 	Operator_SettleLocks_FullMethodName   = "/heatsink.v1.Operator/SettleLocks"
 	Operator_SalvageTables_FullMethodName = "/heatsink.v1.Operator/SalvageTables"
+	Operator_ReviewLog_FullMethodName     = "/heatsink.v1.Operator/ReviewLog"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -39,6 +40,8 @@ type OperatorClient interface {
 	SettleLocks(ctx context.Context, in *LockOrders, opts ...grpc.CallOption) (*OrphanedLocks, error)
 	// SalvageTables, on the elected control process, begins to rebuild tables' partitions from their last replicas. It lists all that are still lost.
 	SalvageTables(ctx context.Context, in *SalvageOrders, opts ...grpc.CallOption) (*LostPartitions, error)
+	// ReviewLog, on a node, lists a page of the writes that a replica has logged and not applied. It changes nothing.
+	ReviewLog(ctx context.Context, in *LogQuestion, opts ...grpc.CallOption) (*LogPage, error)
 }
 
 type operatorClient struct {
@@ -89,6 +92,16 @@ func (c *operatorClient) SalvageTables(ctx context.Context, in *SalvageOrders, o
 	return out, nil
 }
 
+func (c *operatorClient) ReviewLog(ctx context.Context, in *LogQuestion, opts ...grpc.CallOption) (*LogPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogPage)
+	err := c.cc.Invoke(ctx, Operator_ReviewLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
@@ -101,6 +114,8 @@ type OperatorServer interface {
 	SettleLocks(context.Context, *LockOrders) (*OrphanedLocks, error)
 	// SalvageTables, on the elected control process, begins to rebuild tables' partitions from their last replicas. It lists all that are still lost.
 	SalvageTables(context.Context, *SalvageOrders) (*LostPartitions, error)
+	// ReviewLog, on a node, lists a page of the writes that a replica has logged and not applied. It changes nothing.
+	ReviewLog(context.Context, *LogQuestion) (*LogPage, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -122,6 +137,9 @@ func (UnimplementedOperatorServer) SettleLocks(context.Context, *LockOrders) (*O
 }
 func (UnimplementedOperatorServer) SalvageTables(context.Context, *SalvageOrders) (*LostPartitions, error) {
 	return nil, status.Error(codes.Unimplemented, "method SalvageTables not implemented")
+}
+func (UnimplementedOperatorServer) ReviewLog(context.Context, *LogQuestion) (*LogPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReviewLog not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -216,6 +234,24 @@ func _Operator_SalvageTables_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_ReviewLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogQuestion)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ReviewLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ReviewLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ReviewLog(ctx, req.(*LogQuestion))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SalvageTables",
 			Handler:    _Operator_SalvageTables_Handler,
+		},
+		{
+			MethodName: "ReviewLog",
+			Handler:    _Operator_ReviewLog_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -41,6 +41,9 @@ const (
 // "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
 	5: {
+		// Salvage, which needs no gate: nothing of it is stored, and release 0.4 finds no order in these.
+		"AdminOp.salvage", "Salvage.verdicts", "SalvageOrders.choose", "SalvageOrders.approved", "LostPartitions.tables",
+		"LostPartition.unchosen", "LostPartition.desc", "LostPartition.verdicts",
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},
