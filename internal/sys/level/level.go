@@ -34,6 +34,8 @@ const (
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
 	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
+	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
+
 	latest Level = 5
 )
 
@@ -44,6 +46,9 @@ var introduced = map[Level][]string{
 		// Salvage, which needs no gate: nothing of it is stored, and release 0.4 finds no order in these.
 		"AdminOp.salvage", "Salvage.verdicts", "SalvageOrders.choose", "SalvageOrders.approved", "LostPartitions.tables",
 		"LostPartition.unchosen", "LostPartition.desc", "LostPartition.verdicts",
+
+		"Minute.omitted_by_table",
+
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},
