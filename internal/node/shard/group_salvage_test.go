@@ -393,7 +393,13 @@ func TestALongTailOfDoubtfulWritesIsListedInPages(t *testing.T) {
 		st.do(write(hash, &wire.Write{Kind: wire.Write_PUT, Item: large}))
 	}
 	st.run(2 * time.Second)
-	hideCommits(st, "b", 0)
+	known := st.holder("b", 0).replica.State().Applied
+	st.drop = func(_, to string, m *wire.PeerMessage) bool { // b gets every entry, and no news of a commit
+		if raft := m.GetRaft(); raft != nil && to == "b" {
+			raft.Commit = min(raft.Commit, known)
+		}
+		return false
+	}
 	for hash := range uint64(items) {
 		st.do(write(hash, &wire.Write{Kind: wire.Write_DELETE}))
 	}
