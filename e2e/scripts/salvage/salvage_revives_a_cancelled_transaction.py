@@ -23,10 +23,12 @@ def run():
     file, choice = c.dir + "/doubtful-writes.jsonl", "keep" if "keep" in sys.argv else "drop"
     if not os.path.exists(file): log("nothing was in doubt"); return anns() != []
     log(doubts := [json.loads(line) for line in open(file)]); assert "--keep or --drop" in salvage()
-    listed = sorted(d["Key"]["pk"]["S"] for d in doubts if d["After"] != d["Before"])
-    assert all(d["RequestId"] == {"cup": "claim-by-ann", "purse": "pay-to-ann"}[d["Key"]["pk"]["S"]] and d["Before"] is None for d in doubts)
+    hers = [d for d in doubts if d["Key"]["pk"] != S("warm")]  # that write was acknowledged, and is in doubt if the leader stopped soon enough
+    assert all(d["RequestId"] == {"cup": "claim-by-ann", "purse": "pay-to-ann"}[d["Key"]["pk"]["S"]] and d["Before"] is None for d in hers)
+    listed = sorted(d["Key"]["pk"]["S"] for d in hers if d["After"])
     until(lambda: "Salvaged" in salvage("--" + choice)); stored = anns()
-    for _ in range(2): subprocess.run(["/usr/bin/python3", UNDO, choice, file], env=dict(c.env, AWS_ENDPOINT_URL="http://" + c.addr["r0"]), check=True)
+    with open(c.dir + "/undo", "w") as lines: lines.writelines(json.dumps(d) + "\n" for d in (hers if choice == "keep" else doubts))
+    for _ in range(2): subprocess.run(["/usr/bin/python3", UNDO, choice, c.dir + "/undo"], env=dict(c.env, AWS_ENDPOINT_URL="http://" + c.addr["r0"]), check=True)
     log("stored:", stored, "after the undo:", undone := anns())
-    return (stored, undone) != ((listed, []) if choice == "keep" else ([], listed))
+    return (stored, undone) != ((listed, []) if choice == "keep" else ([], listed)) or dict(pk=S("warm")) not in c.scan("prizes")
 main(run)
