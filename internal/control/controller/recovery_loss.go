@@ -19,7 +19,6 @@ type Losses struct {
 	directories *directories
 	processes   *processSet
 	lifecycle   *lifecycle
-	levels      *Levels
 	out         *outbox
 }
 

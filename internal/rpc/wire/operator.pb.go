@@ -843,7 +843,7 @@ var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x0eoperator.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
+	"\x0eoperator.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\rcontrol.proto\x1a\n" +
 	"node.proto\x1a\x0fpartition.proto\"'\n" +
 	"\x05Trust\x12\x1e\n" +
 	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xfe\x02\n" +
@@ -920,12 +920,15 @@ const file_operator_proto_rawDesc = "" +
 	"\bprepares\x18\t \x01(\x06R\bprepares\x12\x18\n" +
 	"\acommits\x18\n" +
 	" \x03(\x06R\acommits\x12\x18\n" +
-	"\acancels\x18\v \x03(\x06R\acancels2\xcc\x02\n" +
+	"\acancels\x18\v \x03(\x06R\acancels2\xa0\x04\n" +
 	"\bOperator\x129\n" +
 	"\tTrustDisk\x12\x12.heatsink.v1.Trust\x1a\x18.heatsink.v1.DiskTrusted\x12:\n" +
 	"\n" +
 	"AssessDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrusted\x12B\n" +
-	"\vSettleLocks\x12\x17.heatsink.v1.LockOrders\x1a\x1a.heatsink.v1.OrphanedLocks\x12H\n" +
+	"\vSettleLocks\x12\x17.heatsink.v1.LockOrders\x1a\x1a.heatsink.v1.OrphanedLocks\x12P\n" +
+	"\x0fCompareReplicas\x12\x1c.heatsink.v1.ComparisonOrder\x1a\x1f.heatsink.v1.ComparisonProgress\x12D\n" +
+	"\fListDisputes\x12\x1a.heatsink.v1.DisputedRange\x1a\x18.heatsink.v1.DisputePage\x12:\n" +
+	"\fChooseCopies\x12\x14.heatsink.v1.Choices\x1a\x14.heatsink.v1.Choices\x12H\n" +
 	"\rSalvageTables\x12\x1a.heatsink.v1.SalvageOrders\x1a\x1b.heatsink.v1.LostPartitions\x12;\n" +
 	"\tReviewLog\x12\x18.heatsink.v1.LogQuestion\x1a\x14.heatsink.v1.LogPageB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -943,25 +946,30 @@ func file_operator_proto_rawDescGZIP() []byte {
 
 var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_operator_proto_goTypes = []any{
-	(*Trust)(nil),          // 0: heatsink.v1.Trust
-	(*DiskTrusted)(nil),    // 1: heatsink.v1.DiskTrusted
-	(*LockOrders)(nil),     // 2: heatsink.v1.LockOrders
-	(*OrphanedLocks)(nil),  // 3: heatsink.v1.OrphanedLocks
-	(*OrphanedLock)(nil),   // 4: heatsink.v1.OrphanedLock
-	(*SalvageOrders)(nil),  // 5: heatsink.v1.SalvageOrders
-	(*LostPartitions)(nil), // 6: heatsink.v1.LostPartitions
-	(*LostPartition)(nil),  // 7: heatsink.v1.LostPartition
-	(*LogQuestion)(nil),    // 8: heatsink.v1.LogQuestion
-	(*LogPage)(nil),        // 9: heatsink.v1.LogPage
-	(*LoggedWrite)(nil),    // 10: heatsink.v1.LoggedWrite
-	nil,                    // 11: heatsink.v1.LostPartitions.RoutersEntry
-	nil,                    // 12: heatsink.v1.LostPartitions.TablesEntry
-	(*Descriptor)(nil),     // 13: heatsink.v1.Descriptor
-	(*LogVerdict)(nil),     // 14: heatsink.v1.LogVerdict
-	(*PartitionState)(nil), // 15: heatsink.v1.PartitionState
-	(*HeldLog)(nil),        // 16: heatsink.v1.HeldLog
-	(*Table)(nil),          // 17: heatsink.v1.Table
-	(*Empty)(nil),          // 18: heatsink.v1.Empty
+	(*Trust)(nil),              // 0: heatsink.v1.Trust
+	(*DiskTrusted)(nil),        // 1: heatsink.v1.DiskTrusted
+	(*LockOrders)(nil),         // 2: heatsink.v1.LockOrders
+	(*OrphanedLocks)(nil),      // 3: heatsink.v1.OrphanedLocks
+	(*OrphanedLock)(nil),       // 4: heatsink.v1.OrphanedLock
+	(*SalvageOrders)(nil),      // 5: heatsink.v1.SalvageOrders
+	(*LostPartitions)(nil),     // 6: heatsink.v1.LostPartitions
+	(*LostPartition)(nil),      // 7: heatsink.v1.LostPartition
+	(*LogQuestion)(nil),        // 8: heatsink.v1.LogQuestion
+	(*LogPage)(nil),            // 9: heatsink.v1.LogPage
+	(*LoggedWrite)(nil),        // 10: heatsink.v1.LoggedWrite
+	nil,                        // 11: heatsink.v1.LostPartitions.RoutersEntry
+	nil,                        // 12: heatsink.v1.LostPartitions.TablesEntry
+	(*Descriptor)(nil),         // 13: heatsink.v1.Descriptor
+	(*LogVerdict)(nil),         // 14: heatsink.v1.LogVerdict
+	(*PartitionState)(nil),     // 15: heatsink.v1.PartitionState
+	(*HeldLog)(nil),            // 16: heatsink.v1.HeldLog
+	(*Table)(nil),              // 17: heatsink.v1.Table
+	(*Empty)(nil),              // 18: heatsink.v1.Empty
+	(*ComparisonOrder)(nil),    // 19: heatsink.v1.ComparisonOrder
+	(*DisputedRange)(nil),      // 20: heatsink.v1.DisputedRange
+	(*Choices)(nil),            // 21: heatsink.v1.Choices
+	(*ComparisonProgress)(nil), // 22: heatsink.v1.ComparisonProgress
+	(*DisputePage)(nil),        // 23: heatsink.v1.DisputePage
 }
 var file_operator_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
@@ -980,15 +988,21 @@ var file_operator_proto_depIdxs = []int32{
 	0,  // 13: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
 	18, // 14: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
 	2,  // 15: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
-	5,  // 16: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
-	8,  // 17: heatsink.v1.Operator.ReviewLog:input_type -> heatsink.v1.LogQuestion
-	1,  // 18: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
-	1,  // 19: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
-	3,  // 20: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
-	6,  // 21: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
-	9,  // 22: heatsink.v1.Operator.ReviewLog:output_type -> heatsink.v1.LogPage
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
+	19, // 16: heatsink.v1.Operator.CompareReplicas:input_type -> heatsink.v1.ComparisonOrder
+	20, // 17: heatsink.v1.Operator.ListDisputes:input_type -> heatsink.v1.DisputedRange
+	21, // 18: heatsink.v1.Operator.ChooseCopies:input_type -> heatsink.v1.Choices
+	5,  // 19: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
+	8,  // 20: heatsink.v1.Operator.ReviewLog:input_type -> heatsink.v1.LogQuestion
+	1,  // 21: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
+	1,  // 22: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
+	3,  // 23: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
+	22, // 24: heatsink.v1.Operator.CompareReplicas:output_type -> heatsink.v1.ComparisonProgress
+	23, // 25: heatsink.v1.Operator.ListDisputes:output_type -> heatsink.v1.DisputePage
+	21, // 26: heatsink.v1.Operator.ChooseCopies:output_type -> heatsink.v1.Choices
+	6,  // 27: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
+	9,  // 28: heatsink.v1.Operator.ReviewLog:output_type -> heatsink.v1.LogPage
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -999,6 +1013,7 @@ func file_operator_proto_init() {
 	if File_operator_proto != nil {
 		return
 	}
+	file_comparison_proto_init()
 	file_control_proto_init()
 	file_node_proto_init()
 	file_partition_proto_init()

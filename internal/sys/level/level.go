@@ -29,6 +29,7 @@ const (
 	// Oldest is the lowest level at which this build can take part in a cluster. It is the newest of the last release.
 	Oldest Level = 4
 
+	Comparisons   Level = 5 // replicas compare their items, and dispute those that differ
 	RestoredIDs   Level = 5 // a restored table knows that it has all its request IDs
 	KeptSets      Level = 5 // a backup set records how long it is kept
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
@@ -46,6 +47,10 @@ var introduced = map[Level][]string{
 		// Salvage, which needs no gate: nothing of it is stored, and release 0.4 finds no order in these.
 		"AdminOp.salvage", "Salvage.verdicts", "SalvageOrders.choose", "SalvageOrders.approved", "LostPartitions.tables",
 		"LostPartition.unchosen", "LostPartition.desc", "LostPartition.verdicts",
+
+		// Comparing replicas.
+		"PartitionState.comparison", "Command.compare", "Command.dispute", "PeerMessage.stretch", "Reply.disputed", "PartitionStatus.uncompared", "PartitionStatus.disputed",
+		"ClusterStatus.uncompared_partitions", "ClusterStatus.disputed_partitions", "ClusterStatus.disputed_tables",
 
 		"Minute.omitted_by_table",
 
