@@ -79,6 +79,7 @@ A design review of `539f7ade` listed these, and this page had omitted most of th
 |---|---|---|
 | `303db248` | A bound on the bytes that one key has control write left out the escrow's record | **Bounded, but not restored.** With that record, a refused call writes 376 bytes, where 200 are allowed. No key is charged for it, since a commit writes it once for all its calls, and the test commits after each call. The test now fails if that record exceeds 256 bytes, so no byte goes unchecked. |
 | `61c10b75` | Clocks that all started behind are believed only on an operator's word | **Confirmed.** The product changed: after every machine has rebooted, believing the clocks could expire live items. The old demand is kept, with a power cut in place of a restart that lost every mark, and must fail for F97. The new test makes the same two checks of the date. |
+| `aaada511`, `47148f94` | A salvage test could lose the last write | **Restored.** A salvage now lists doubtful writes, and the test keeps them. It makes no spare write, doesn't pause, and counts every item again. |
 | `5c0ddc6c` | A transaction of 60 items became one of 40, and the test then left with the fix that was undone | **Restored**, marked for H165. All five sizes that it ever demanded, or marked, are refused at every attempt: 1 × 3 × 300 KB, 1 × 60 × 25, 2 × 2 × 300, 2 × 24 × 25 and 2 × 40 × 25. Each has its own mark, so mending any one shows. |
 | `778df0e1` | Two scripts left the gate, and 30 ran only in `.ci/explore` | **Not restored.** Their bugs are fixed, and each has a test in the gate: its page names one, or one was found by its subject. Those tests were not run against the bugs put back. What the gate lacks is the same story on real processes. |
 | `ee54fe85`, `c8e66649` | A case of the torture was marked for F108, and a seed for F81 | **Confirmed.** Neither has a mark, and the seed still runs. |
@@ -96,8 +97,9 @@ Each was run without its mark, on four cores of a busy machine:
 | H118 | none: it is deterministic, and had never shown it | It has 300 lagging indexes, not 200, and shows it |
 | F90, on slow disks | it is deterministic: 92% are done, of 95% | `Fails` |
 | F14 | 12 of 12, at 7.0 s where 5 are allowed | `Fails` |
+| F15 | 4 of the first 446 of its 1,000 seeds, which are deterministic | `FailsSlowly` |
 | D36 | 4 of 4, but its rig's log would have failed the mark | That log is no longer among its messages |
-| F21, S10, K30 | 4 of 4, 3 of 3 and 2 of 2 | `FailsSlowly` |
+| F13, F21, S10, K30 | 2 of 2, 4 of 4, 3 of 3 and 2 of 2 | `FailsSlowly` |
 | The scripts of F10, F65, F136, F139, H182 and H183 | all 17 that ran | `FailsSlowly` |
 
 `FailsSometimes` is gone. `FailsSlowly` runs a test again until its bug shows, and fails after eight runs without it. `knownSeeds` already failed for a seed that had stopped showing its bug, and is empty.

@@ -207,7 +207,7 @@ func salvagePieces(t *testing.T, quiet bool) {
 	s.awaitHealth()
 	var found struct{ Count int }
 	eventually(t, func() error {
-		return s.client.Call(t.Context(), client.Dynamo+"Scan", fields{"TableName": "players", "ConsistentRead": true, "FilterExpression": "attribute_not_exists(n)"}, &found)
+		return s.client.Call(t.Context(), client.Dynamo+"Scan", fields{"TableName": "players", "ConsistentRead": true}, &found)
 	})
 	if found.Count != items {
 		t.Errorf("it has %d of its %d items", found.Count, items)

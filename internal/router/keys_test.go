@@ -33,12 +33,12 @@ type watchedControl struct {
 	silent atomic.Bool
 	made   atomic.Bool // a second key, which calls that come from then on are told of
 	calls  atomic.Int64
-	level  atomic.Uint32
+	level  level.Level
 }
 
 func (c *watchedControl) Watch(ctx context.Context, request *wire.WatchRequest, _ ...grpc.CallOption) (*wire.Changes, error) {
 	c.calls.Add(1)
-	changes, hold := &wire.Changes{Cursor: 1, Level: c.level.Load(), ClusterMs: time.Now().UnixMilli()}, client.WatchHold
+	changes, hold := &wire.Changes{Cursor: 1, Level: uint32(c.level), ClusterMs: time.Now().UnixMilli()}, client.WatchHold
 	if request.Cursor == 0 {
 		changes.Keys, hold = &wire.AccessKeyList{Keys: []*wire.AccessKey{{Id: "old"}}}, 0
 	} else if request.WantsTime {
@@ -59,8 +59,12 @@ func (c *watchedControl) Watch(ctx context.Context, request *wire.WatchRequest, 
 }
 
 func withWatchedControl(t *testing.T, play func(*testing.T, *backend, *watchedControl)) {
+	withControlAt(t, level.Newest, play)
+}
+
+func withControlAt(t *testing.T, at level.Level, play func(*testing.T, *backend, *watchedControl)) {
 	synctest.Test(t, func(t *testing.T) {
-		control := new(watchedControl)
+		control := &watchedControl{level: at}
 		b := &backend{tables: new(tables), keys: newKeys(), control: control, gate: level.NewGate(0)}
 		var watching sync.WaitGroup
 		watching.Go(func() { b.watch(t.Context()) })
@@ -146,23 +150,6 @@ func TestOnlySoManyStrangersWaitLongForASilentControl(t *testing.T) {
 	})
 }
 
-func TestALevelIsDeniedOnlyOnNewsThatIsLaterThanTheRequest(t *testing.T) {
-	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
-		for _, at := range []level.Level{level.Oldest, level.Newest} {
-			control.level.Store(uint32(at))
-			if allowed, err := b.AwaitLevel(level.Newest); allowed != (at == level.Newest) || err != nil {
-				t.Errorf("at level %d: %t, %v", at, allowed, err)
-			}
-		}
-	})
-	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
-		control.silent.Store(true)
-		if _, err := b.AwaitLevel(level.Newest); err == nil {
-			t.Error("it tells the level, which it can't know")
-		}
-	})
-}
-
 func TestARouterDoesNotTakeBackAKeyThatItKnowsWasRevoked(t *testing.T) {
 	k, stolen, other := newKeys(), &wire.AccessKey{Id: "stolen"}, &wire.AccessKey{Id: "other"}
 	k.hear(time.Now(), &wire.AccessKeyList{Revocations: &wire.Revocations{RevokedMs: map[uint64]int64{stolen.Fingerprint(): 1}}})
@@ -190,6 +177,16 @@ func TestARouterThatWaitsLongForItsKeysPilesUpFewRequests(t *testing.T) {
 			k.hear(time.Now(), &wire.AccessKeyList{Keys: []*wire.AccessKey{{Id: "valid"}}})
 			if synctest.Wait(); len(released) != int(piled/gap) {
 				t.Errorf("after %v it let %d requests go at once, want %d", wait, len(released), piled/gap)
+			}
+		})
+	}
+}
+
+func TestARouterTakesNoKeysFromAControlBelowTheOldestLevel(t *testing.T) {
+	for _, at := range []level.Level{level.Oldest - 1, level.Oldest} {
+		withControlAt(t, at, func(t *testing.T, b *backend, _ *watchedControl) {
+			if heard := b.keys.KnownKey([]byte("old")) != nil; heard != (at == level.Oldest) {
+				t.Errorf("at level %d, it has taken the keys: %t", at, heard)
 			}
 		})
 	}

@@ -6,11 +6,7 @@ import (
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
-
-// Allows implements dynamo.Backend.
-func (b *backend) Allows(l level.Level) bool { return b.gate.Allows(l) }
 
 // Transact implements dynamo.Backend.
 func (b *backend) Transact(tables []dynamo.Table, requests []*wire.Request, digest uint64, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {

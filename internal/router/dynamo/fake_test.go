@@ -50,8 +50,7 @@ type fakeCluster struct {
 	awaitKey  func(id string)
 	deadline  time.Time // of the latest request
 
-	upgrading, levelHeard bool
-	keyedDigests          bool // transactions are recorded as below level 4
+	keyedDigests bool // transactions are recorded as below level 4
 }
 
 type fakeTable struct {

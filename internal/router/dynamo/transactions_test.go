@@ -10,18 +10,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
-
-func (f *fakeCluster) Allows(level.Level) (allowed bool) {
-	f.with(func() { allowed = f.levelHeard && !f.upgrading })
-	return allowed
-}
-
-func (f *fakeCluster) AwaitLevel(l level.Level) (bool, error) {
-	f.with(func() { f.levelHeard = true })
-	return f.Allows(l), nil
-}
 
 // Transact needs no protocol, since it has the whole cluster to itself.
 func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, digest uint64, _ time.Time, _ func() bool, answer func(*wire.Reply)) {
