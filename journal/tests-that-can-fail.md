@@ -55,3 +55,8 @@ We then left out the benchmarks' tests too, which took 21 s.
 
 We had meant to skip in `clustertest.Start`, but the tests of control start their processes in another way. So a package's `TestMain` names the tests that `-short` keeps, and any new test there is left out. Simulations in other packages skip in `sim.Play`.
 Nothing limits the time of the other unit tests. The line for `check/short` in `.ci/costs` shows how it grows.
+
+## What CI takes
+
+`.ci/costs` had no line for 64 scripts' tests, and others still said 1 s from when they had been skipped. We entered the times of one plain run, for the raced jobs too, and left their cores alone.
+The measured jobs then came to 32 minutes on 32 cores, and all jobs to 35.5, by calculation. The quick tier and the marked scripts are about a minute of that. **The test of the total allowed 30 minutes, and now allows 35.**
