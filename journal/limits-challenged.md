@@ -4,17 +4,19 @@
 
 It looked for a design that ends the case with bounded memory, no reliance on wall clocks and no refused bystander, and for a real client that follows our documents or DynamoDB's and is misled. The designs were only reasoned, unless a test is named. Claims about DynamoDB and the SDKs were checked against their documents and sources.
 
-**None of these is fixed.** Each has a passing test of what [the manual](../docs/promises.md#where-the-promises-stop) now says.
+**One part of D52 fell, and was fixed. Nothing else here is.** Each limit has a passing test of what [the manual](../docs/promises.md#where-the-promises-stop) now says.
 
 | | verdict | what the challenge changed |
 |---|---|---|
 | [K8](#k8) | stands | the advice, which came too late for a running process |
 | [K32](#k32) | stands | it is wider than was said: a stock SDK can meet it, with no delay on the way |
+| [D52](#d52) | fell in part | an SDK's count now decides at any date, at the same leader |
 | [D124](#d124) | stands | nothing |
 | [K20](#k20) | stands | "no stock SDK does" was too strong, which led to [D390](bugs/d390-clones-share-request-ids.md) |
 | [K21](#k21) | stands, as a difference from DynamoDB | the advice |
 | [K22](#k22) | stands | items can be skipped too |
 | [D104](#d104) | stands, as a difference from DynamoDB | simpler advice |
+| [K13](#k13) | stands, as a limit by choice | the manual says that the last copy can go after the disks have |
 | [D391](#d391) | a limit by choice | a source can lose items with no writer |
 
 ## K8
@@ -44,6 +46,22 @@ The issue named an attempt that is both signed late and delayed. The delay isn't
 | Date the call by its headers | `amz-sdk-request` has a count, a maximum and a `ttl`, which is this attempt's. None dates the first |
 | Keep each item's last ID with it | One more write, or a delete, forgets it |
 | A Bloom filter of forgotten IDs | It fills up, and then rejects bystanders' new writes |
+
+## D52
+
+*Behind a proxy that hides hang-ups, a throttled write's earlier attempt can still be stored.*
+
+**What fell.** Under an SDK's own ID, the count shows which attempt is the earlier, but it was ignored if that one was dated over 2 s after its retry. That takes no clock being set: SDKs correct a fast clock by the dates of answers. The new test stored such a write before the change. A leader's memory is searched by ID, so it now goes by the count alone.
+
+| tried, for the rest | why not |
+|---|---|
+| Search the disk's denials at any date too | They are filed by key and date. For half an hour after a storm, each write to that key would read up to 1.2 MB of them |
+| File each retry's denial by its ID | That would end case 1 for SDKs' IDs. But a storm would write a record for each refusal, where it now writes one for each key and entry, and bystanders share that disk |
+| Serve no ID again once it has been throttled | A refusal must be retryable |
+| Refuse whatever is dated before the newest dropped denial | A hot key would then shut out neighbours whose clocks are slow |
+| Keep that date for each key | A table that is over its budget throttles any number of keys, so the room has no bound |
+
+The second is a choice, and the others break a promise. The bound of 65,536 is weaker than it was, since first attempts now leave denials too.
 
 ## D124
 
@@ -103,6 +121,21 @@ DynamoDB's reference gives a token no meaning, so a sound program can meet this.
 | Accept dates that are far ahead | Once such an ID is forgotten, it either applies again or bars every true UUIDv7 before its date |
 | Spare dates before the partition's first UUIDv7 | Two hashes years apart bar the dates between them |
 | Date only `X-Heatsink-Request-Id`, and never a token | That ends it for programs from DynamoDB. But transactions would lose the only cure for K32, and a true UUIDv7 would apply twice in silence. A rare rejection is the lesser harm |
+
+## K13
+
+*A node that missed a split drops its old range, and one piece then has no third copy.*
+
+We first tried to lose a write with one disk. A replica gives way only if its log holds no split that may still need it ([D1](bugs/d1-logged-split-deleted.md)), so two others have all that it had. The new test loses each of those in turn, in both ways of dropping the range, and the write is kept.
+With both lost, the store refuses. It is still the node that deletes the last copy, even if the other two had gone first.
+
+| tried | why not |
+|---|---|
+| Keep the replica until every piece has been sent | It stands in the way of the first piece's snapshot. If that piece needs this node for a majority, it waits for a neighbour, which breaks promise 8 |
+| Give way only if the other pieces have leaders | The node doesn't know those pieces, and they can lose their disks a moment later |
+| Delete only the snapshot's hashes, and keep the rest | This would end it. But the rest can't stay a replica, whose log covers the whole range. It needs an owner that each later snapshot, removal, full disk and salvage consults, and word from control for pieces that never come |
+
+The third is not built. It adds a second kind of owner to the code in which a mistake loses data with no disk lost, to save an old copy after two have gone.
 
 ## D391
 

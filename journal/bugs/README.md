@@ -63,7 +63,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D41](d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](../catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
 | [D43](d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
-| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
+| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | fixed, but for a limit |
 | [D53, D54](../retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](../retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [Unknown on a slow disk](writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
@@ -268,7 +268,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K5](k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | fixed |
 | [K3](k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
 | [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | a limit |
-| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
+| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed, but for a limit |
 | [D255](d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
 | [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | fixed |
 | [D180](d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |

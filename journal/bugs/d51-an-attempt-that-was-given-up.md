@@ -145,3 +145,11 @@ Neither is a proof that no fix is possible, as an independent tester has pointed
 Until `heatsink upgrade --finish` reaches level 3, denials are not logged, and bind only the leader that gave them.
 
 An independent tester of refusals judged the limit proven only for an application's own ID in case 1: an SDK's count could decide at any date, and in case 2 a 503 for attempts dated no later than the newest dropped denial would cost only availability.
+
+## How it ended
+
+One part was a bug, and is fixed. Under an SDK's own ID, a leader that remembers a denial now lets the count decide at any date. That costs each such write a hash and a lookup, once its shard has throttled anything. A client that counts from 1 again under an SDK's ID gets 503s until its count reaches the throttled one's.
+
+The rest is a limit, and not fixed: case 1 under a token or the application's ID, case 1 at a leader that has only the disk's record, and case 2. Since [every throttled write is checked](../checking-every-throttle.md), first attempts count toward the 65,536 too. [The challenge](../limits-challenged.md#d52) has what else was tried.
+
+**Tests.** `TestOnlyAnSDKsCountStopsAnEarlierAttemptWithALaterDate` replaces the marked test, and `TestADenialStopsAHeldAttemptUntilItIsDropped` shows case 2.

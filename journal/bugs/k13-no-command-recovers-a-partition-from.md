@@ -35,14 +35,20 @@ Logging a split instead was rejected: until that applied, a descriptor of the ne
 
 **Cost:** the shard does nothing else while it applies that log. An order is up to 8 KB longer.
 
-## What is open
+## The limit
 
 A node that has missed a split deletes its whole old range when it hears that the first piece has moved off it, or takes a snapshot of any piece. It then holds nothing of the others until each has been sent.
-If one of them has lost both its other disks by then, there is nothing to salvage, though an old copy would have been better than none. The author of the fix above found this on the shard's stage, and `TestAReplicaKeepsAMissedPieceUntilThatHasBeenSentToIt` is marked for it.
+If one of them has lost both its other disks by then, there is nothing to salvage, though an old copy would have been better than none. The author of the fix above found this on the shard's stage.
 
 Refusing the snapshot would leave a healthy piece on two copies for the sake of a lost one. Keeping the rest needs an owner for data outside any replica's range, as [H4](h4-piece-waits-for-its-parent.md#what-is-open) does. That was not tried.
 
 **An attempt.** We had a replica ignore its removal while it held more hashes than the descriptor that removed it. That one line passed the marked test, and the shard's others. But two new stories showed why not to keep it.
 
 - If every piece has moved off the node, nothing ever deletes the replica. It was still there after 10 minutes.
-- A snapshot of a healthy piece still deletes the lost one. `TestAReplicaKeepsALostPieceThoughItIsSentAnother` is marked for that, so that half a fix can't pass for a whole one.
+- A snapshot of a healthy piece still deletes the lost one.
+
+## How it ended
+
+The dropped range is a limit, and not fixed. It takes two lost disks of three, the copy was an old one, and `salvage` says that nothing is left. A fix is possible, and [the challenge](../limits-challenged.md#k13) says what it would cost.
+
+**Test.** `TestAPieceThatAReplicaHasDroppedOutlastsOneLostDiskButNotTwo` replaces the two marked tests.

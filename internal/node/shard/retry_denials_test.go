@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -134,19 +133,40 @@ func TestAnAttemptOfTheThrottledOnesSecondIsServedOnlyIfItIsSurelyLater(t *testi
 	}
 }
 
-func TestADenialStopsAnEarlierAttemptThoughTheClientsClockWentBack(t *testing.T) {
-	if knownbug.Fails(t, "D52", "is 2, want 1") {
-		return
+// D52. The held attempt is dated 5 s after its own retry, and reaches a router only once that has been throttled.
+// The cases in which it is stored are limits.
+func TestOnlyAnSDKsCountStopsAnEarlierAttemptWithALaterDate(t *testing.T) {
+	for name, c := range map[string]struct {
+		held, retry      uint32
+		failover, stored bool
+	}{
+		"an SDK's ID":                     {held: 1, retry: 2},
+		"an SDK's ID, at the next leader": {held: 1, retry: 2, failover: true, stored: true},
+		"the application's ID":            {stored: true},
+		"a token, whose count restarts":   {held: wire.CountMayRestart + 1, retry: wire.CountMayRestart + 2, stored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			st.do(st.increment(1))
+			write := st.increment(1)
+			attempt := func(count uint32, second int64) *wire.Request {
+				w := write.CloneVT()
+				w.Attempt, w.SignedMs = count, 1_800_000_000_000+1000*second
+				return w
+			}
+			if st.wantFinding("a", attempt(c.retry, 0), wire.Unseen); c.failover {
+				st.kill("a")
+			}
+			st.run(5 * time.Second)
+			if reply := st.ask(st.leader(1), attempt(c.held, 5)); c.stored {
+				st.wantCount(1, 2)
+			} else if st.wantCount(1, 1); reply.Refusal != wire.Refusal_BUSY {
+				t.Errorf("the held attempt got %v", reply)
+			}
+			st.ask(st.leader(1), attempt(c.retry+1, 6)) // a further retry is served, and the write applies once
+			st.wantCount(1, 2)
+		})
 	}
-	st := newStage(t, "a", "b", "c")
-	st.do(st.increment(1))
-	held := st.increment(1)
-	retry := held.CloneVT()
-	held.SignedMs, retry.SignedMs = 1_800_000_005_000, 1_800_000_000_000
-	st.wantFinding("a", retry, wire.Unseen)
-	st.run(time.Second)
-	st.ask("a", held)
-	st.wantCount(1, 1)
 }
 
 func TestNoAttemptFollowsTwoCallsThatWereThrottledInItsSecond(t *testing.T) {

@@ -106,7 +106,7 @@ const (
 func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 	wantedAt := time.Duration(cmp.Or(c.req.WantedNs, math.MaxInt64)) // an older router doesn't say
 	var last denial
-	if u.noted.at >= wantedAt || u.noted.mayStop(c) { // otherwise it is spared the search
+	if u.noted.at >= wantedAt || u.noted.mayStop(c) || u.noted.at != 0 && wire.AttemptOf(c.req).CountDecides() { // otherwise it is spared the search
 		last = u.find(fingerprint(c.req.Table, c.writeName()))
 	}
 	switch {

@@ -34,7 +34,11 @@ func (a Attempt) Count() byte { return byte(a) &^ CountMayRestart }
 // HasToken reports whether the ID is a transaction's token, and so the count may restart.
 func (a Attempt) HasToken() bool { return a&CountMayRestart != 0 }
 
-// EarliestRetry is the earliest date of any attempt that this one Precedes, or TiesWith.
+// CountDecides reports whether the ID is an SDK's own, which no other call has. A higher count is then later, whatever its date:
+// an SDK that corrects a fast clock can sign a retry minutes before its first attempt.
+func (a Attempt) CountDecides() bool { return a.Count() != 0 && !a.HasToken() }
+
+// EarliestRetry is the earliest date of a later attempt, unless the client's clock has been set back. Denials on the disk are searched from there.
 func (a Attempt) EarliestRetry() int64 {
 	if a.Count() == 0 {
 		return max(a.Signed(), 1)
@@ -42,9 +46,12 @@ func (a Attempt) EarliestRetry() int64 {
 	return max(a.Signed()-SDKClockSteps, 0)
 }
 
-// Precedes reports whether a shows that it was made before b. A lower count with a much later date doesn't: its client has begun again.
+// Precedes reports whether a shows that it was made before b. Under a token, a lower count with a much later date doesn't: its client has begun again.
 func (a Attempt) Precedes(b Attempt) bool {
-	return a.countedBefore(b) || (a.Count() == 0 || a.HasToken()) && a.Signed() < b.Signed()
+	if a.CountDecides() {
+		return a.Count() < b.Count()
+	}
+	return a.countedBefore(b) || a.Signed() < b.Signed()
 }
 
 func (a Attempt) countedBefore(b Attempt) bool {
