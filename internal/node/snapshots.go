@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,6 @@ const (
 )
 
 var (
-	errTooManySnapshots = errors.New("too many snapshots are under way")
 	errNoProgress       = errors.New("the snapshot stopped making progress")
 	errSenderGone       = errors.New("the snapshot's sender has restarted, or is out of touch")
 )
@@ -65,7 +65,21 @@ func (d *direction) enter(ctx context.Context) error {
 	case d.slots <- struct{}{}:
 		return nil
 	case <-ctx.Done():
-		return errTooManySnapshots
+		return shard.ErrReceiverBusy
+	}
+}
+
+// admit refuses a surplus offer at once, since one that waited would hold a slot of its sender's, and keep that from other repairs.
+// An urgent one does wait, and so gets the next slot that comes free.
+func (d *direction) admit(ctx context.Context, header *wire.SnapshotHeader) error {
+	if header.Urgent {
+		return d.enter(ctx)
+	}
+	select {
+	case d.slots <- struct{}{}:
+		return nil
+	default:
+		return shard.ErrReceiverBusy
 	}
 }
 
@@ -98,6 +112,9 @@ func (s *snapshots) send(w *worker, snap *shard.Snapshot) {
 		if err == nil {
 			err = s.stream(snap)
 			s.out.leave()
+		}
+		if err != nil && strings.HasSuffix(err.Error(), shard.ErrReceiverBusy.Error()) { // only its text crosses the link
+			err = shard.ErrReceiverBusy
 		}
 		snap.View.Close()
 		w.inbox.post(func(now time.Duration) { w.shard.SnapshotSent(now, snap, err) })
@@ -179,7 +196,7 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 	if header.GetState().GetDesc() == nil {
 		return errors.New("a snapshot must begin with its header")
 	}
-	if err := s.in.enter(ctx); err != nil {
+	if err := s.in.admit(ctx, header); err != nil {
 		return err
 	}
 	defer s.in.leave()

@@ -218,6 +218,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 		s.BackupCuts.review()
 	}
 	if s.nodes.warm(now) {
+		s.placement.SpreadRefills(s.Levels.allows(level.SpreadRefills))
 		plan = &Plan{s: s, at: now}
 	}
 	return plan

@@ -122,7 +122,7 @@ func (s *Controller) RefillsToBegin(now time.Duration, address string) bool {
 		for p := range t.all() {
 			members := p.route.Desc.Members
 			i := slices.IndexFunc(members, func(m *wire.Member) bool { return m.Address == address && s.nodes.emptied(m) })
-			if i >= 0 && !slices.ContainsFunc(members, func(m *wire.Member) bool { return m.Address == address && m.Replaces == members[i].Replica }) {
+			if i >= 0 && !p.route.Desc.Refilling(members[i]) {
 				return true
 			}
 		}

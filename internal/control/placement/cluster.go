@@ -40,7 +40,7 @@ func (c Condition) running() bool { return c <= Draining }
 // Partition is what is known of one partition. Nodes are named by their addresses.
 type Partition struct {
 	Voters   []string
-	Joining  string // a node that is being given a replica, if any
+	Joining  string // a node that is being given a replica, if any. If it is a voter's, that is a refill: see refills.go
 	Changing bool   // its members or its range are changing
 	Leader   string // empty if unknown
 	Healthy  bool
@@ -63,6 +63,7 @@ type Cluster struct {
 	partitions map[ID]*partition
 	stepping   []*partition // those with a step under way
 	moves      int
+	refills    refills
 	reports    uint64 // of congestion, so far
 	grace      time.Duration
 	planned    time.Duration // when the last plan was made
@@ -81,6 +82,7 @@ type node struct {
 	bytes            int64
 	held, led        weight
 	traffic          int // of the moves that it sends or receives
+	refillTraffic    int // the part of that which is its own refills
 	congestion       congestion
 	slowness         imbalance
 	outOfReachUntil  time.Duration // by some router's word
@@ -104,12 +106,14 @@ type partition struct {
 	gatheredUntil time.Duration // it is going to a neighbour's nodes, and isn't brought home until then
 	stayUntil     time.Duration // after an operator's move or a step that failed, only an evacuation moves it until then
 	bridgedUntil  time.Duration // it was given a leader that reaches both sides of a cut, which isn't tried again until then
+	refillSince   time.Duration
 	failures      []failure
 
 	// Where it is counted: as reported, but with the step taken.
 	seats  []*node
 	leader *node
 	sender *node // of the snapshot, during a move
+	refill *node // on which it is being refilled
 }
 
 // New returns an empty cluster that breaks ties with this source.
@@ -166,7 +170,7 @@ func (c *Cluster) Usage(address string) Usage {
 }
 
 // Moves returns the number of replicas that are being moved.
-func (c *Cluster) Moves() int { return c.moves }
+func (c *Cluster) Moves() int { return c.moves + c.refills.count }
 
 // Set adds a partition or replaces what was known of it.
 func (c *Cluster) Set(id ID, known Partition) {
@@ -180,6 +184,9 @@ func (c *Cluster) Set(id ID, known Partition) {
 		if p.step == nil && !slices.Equal(p.Voters, known.Voters) && c.cells.count > 0 {
 			p.home, p.bound = 0, false // it was taken from a map that was out of date
 		}
+		if known.refilling() && !p.refilling() {
+			p.refillSince = c.planned
+		}
 		p.Partition = known
 		if p.step != nil && p.step.over(known) {
 			if p.step.begun && !slices.Contains(known.Voters, p.step.to.address) {
@@ -187,7 +194,10 @@ func (c *Cluster) Set(id ID, known Partition) {
 			}
 			p.step = nil
 		}
-		if p.step == nil && known.Joining != "" { // begun by its leader, or by an earlier control
+		if known.refilling() {
+			return
+		}
+		if p.step == nil && known.Joining != "" { // begun by an earlier control
 			p.step = &step{kind: Move, to: c.node(known.Joining)}
 		}
 		if p.step != nil && p.step.kind == Move && known.Changing {
@@ -214,7 +224,10 @@ func (c *Cluster) change(p *partition, alter func()) {
 		reseat(p, seats)
 	}
 	p.leader = c.byAddress[p.Leader]
-	p.sender = p.leader
+	p.sender, p.refill = p.leader, nil
+	if p.step == nil && p.refilling() {
+		p.refill = c.node(p.Joining)
+	}
 	if p.step != nil && p.step.kind == Transfer {
 		p.leader = p.step.to
 	}
@@ -278,6 +291,11 @@ func (c *Cluster) count(p *partition, sign int) {
 	if p.leader != nil {
 		p.leader.leaders += sign
 		p.leader.led.add(p.ledWeight(), sign)
+	}
+	if p.refill != nil {
+		c.refills.count += sign
+		p.refill.traffic += sign * p.traffic()
+		p.refill.refillTraffic += sign * p.traffic()
 	}
 	if p.step != nil && p.step.kind == Move {
 		c.moves += sign

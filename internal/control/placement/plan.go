@@ -60,7 +60,7 @@ func (s *step) over(p Partition) bool {
 	if s.kind == Transfer {
 		return p.Leader != "" && p.Leader != s.from.address
 	}
-	return !p.Changing && (s.begun || !slices.Contains(p.Voters, s.from.address))
+	return s.begun && p.refilling() || !p.Changing && (s.begun || !slices.Contains(p.Voters, s.from.address))
 }
 
 func (p *partition) traffic() int {
@@ -90,7 +90,7 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 // Abandon takes back a step that was refused.
 func (c *Cluster) Abandon(id ID, now time.Duration) {
 	if p := c.partitions[id]; p != nil && p.step != nil && !p.step.begun {
-		c.change(p, func() { p.step, p.restUntil, p.stayUntil = nil, now+retryRest, now+retryRest })
+		c.change(p, func() { p.step, p.restUntil, p.stayUntil, p.refillSince = nil, now+retryRest, now+retryRest, now })
 	}
 }
 
@@ -132,7 +132,11 @@ func (pl *plan) take(kind Kind, p *partition, from, to *node, reason string) {
 
 // steerable reports whether the partition has a leader that could start a step, and a quorum to finish it.
 func (p *partition) steerable() bool {
-	return p.step == nil && !p.Changing && p.leader != nil && p.leader.condition.running() && running(p.seats) > Replicas/2
+	return p.step == nil && !p.Changing && p.led()
+}
+
+func (p *partition) led() bool {
+	return p.leader != nil && p.leader.condition.running() && running(p.seats) > Replicas/2
 }
 
 func running(nodes []*node) (count int) {
@@ -163,7 +167,7 @@ var risk = [...]int{Draining: 1, Closed: 3, Full: 3, Silent: 9, Dead: 9, unliste
 func (pl *plan) toEmpty() (nodes []*node) {
 	byCell := map[int][]*node{}
 	for _, n := range pl.nodes {
-		if len(n.partitions) > 0 && (n.condition >= Dead || n.condition == Draining || n.condition == Full) {
+		if len(n.partitions) > 0 && (n.mustEmpty() || n.backlogged()) {
 			byCell[n.cell] = append(byCell[n.cell], n)
 		}
 	}
@@ -181,7 +185,7 @@ func (pl *plan) toEmpty() (nodes []*node) {
 func (pl *plan) evacuees() (list []evacuee) {
 	for _, n := range pl.toEmpty() {
 		for _, p := range n.partitions {
-			if !p.steerable() || p.leader.traffic >= urgentTraffic {
+			if !pl.mayLeave(p, n) || p.leader.traffic >= urgentTraffic {
 				continue
 			}
 			danger, worst := 0, Up
@@ -189,7 +193,9 @@ func (pl *plan) evacuees() (list []evacuee) {
 				danger += risk[seat.condition]
 				worst = max(worst, seat.condition)
 			}
-			if n.condition == worst { // a running replica stays while another is down
+			if p.refill == n {
+				list = append(list, evacuee{p, n, danger + refillRisk})
+			} else if n.condition == worst { // a running replica stays while another is down
 				list = append(list, evacuee{p, n, danger})
 			}
 		}
@@ -202,13 +208,14 @@ func (pl *plan) evacuate() {
 	// A node that has too little room for one evacuee gives none to those behind it. Or
 	// else small ones would take each place as it came free, and a large one would go last.
 	awaited := map[*node]bool{}
+	kept := map[*node]bool{} // those whose refills no other node can take
 	attempts := 0
 	for _, e := range pl.evacuees() {
 		if pl.moves >= maxMoves || attempts >= maxAttempts {
 			return
 		}
 		free := func(n *node) bool { return !awaited[n] && n.hasRoom(e.partition, urgentTraffic) }
-		if !e.steerable() {
+		if !pl.mayLeave(e.partition, e.from) || e.refill != nil && kept[e.from] {
 			continue
 		} else if !free(e.leader) {
 			awaited[e.leader] = true
@@ -226,10 +233,14 @@ func (pl *plan) evacuate() {
 			}
 			return 1
 		})
-		switch {
+		switch others := e.without(e.from); {
+		case e.refill != nil && (to.condition != Up || to.refillTraffic > 0 || to.sharesZone(others) > e.from.sharesZone(others)):
+			kept[e.from] = true
 		case to.condition != Up || noBetter(to) || to.cutFrom(e.leader) > 0:
 		case !free(to):
 			awaited[to] = true
+		case e.refill != nil:
+			pl.take(Move, e.partition, e.from, to, "its node has a new disk, and too much to refill")
 		case e.from.condition >= Dead:
 			pl.take(Move, e.partition, e.from, to, "its node is dead")
 		case e.from.condition == Full:

@@ -90,6 +90,7 @@ func (w *world) carryOut(s Step) {
 			p.Leader = s.To
 		} else {
 			p.Voters[slices.Index(p.Voters, s.From)] = s.To
+			p.Joining, p.Changing = "", false
 		}
 	})
 }

@@ -126,7 +126,7 @@ func (w *world) lacksWitness(desc *wire.Descriptor) bool {
 	known := w.descriptors(t, desc.First)
 	return slices.ContainsFunc(desc.Members, func(m *wire.Member) bool {
 		refilled := func(d *wire.Descriptor) bool {
-			replaces := func(n *wire.Member) bool { return n.Replaces == m.Replica && n.Address == m.Address }
+			replaces := func(n *wire.Member) bool { return n.Replaces == m.Replica && (n.Address == m.Address || n.Refills) }
 			return d.Id == desc.Id && d.Generation >= desc.Generation && (d.Member(m.Replica) == nil || slices.ContainsFunc(d.Members, replaces))
 		}
 		return m.Votes() && w.machine(m.Address).disk.store != m.Store && !slices.ContainsFunc(known, refilled)

@@ -33,6 +33,7 @@ type machine struct {
 	itemCache int
 	fullness  wire.Fullness
 	logLimits replica.LogLimits
+	receiving []time.Duration // when each of its slow snapshots will end
 
 	allNodes   []string // as control last listed them
 	membership *wire.Membership

@@ -110,6 +110,7 @@ type world struct {
 	groupMessages, poolMessages, votes int
 	stretches                          []*stretch
 	rebuilt                            map[rebuild]time.Duration // when a snapshot last succeeded
+	refillTime                         time.Duration             // what each snapshot to a disk that was swapped takes, besides
 	breaches                           []breach
 }
 

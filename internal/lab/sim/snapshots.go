@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"heatsink/internal/node/background"
@@ -11,6 +12,9 @@ import (
 )
 
 var errSnapshotLost = errors.New("the connection broke, or the sender is out of touch")
+
+// refillsAtOnce is how many snapshots a new disk takes together, if they are slow.
+const refillsAtOnce = 4
 
 // snapshotRate gives three runs in four a --snapshot-rate, and not all the same, so that many snapshots are left to followers. It slows nothing.
 func snapshotRate(run *wire.Identity) *background.Budget {
@@ -31,6 +35,9 @@ func (k *worker) SendSnapshot(snap *shard.Snapshot) {
 	}
 	w.snapshotBegun(header)
 	takes := w.snapshotTime()
+	if to := w.machine(snap.Address); to == w.swapped {
+		takes += w.refillTime
+	}
 	k.after(takes+pick(w, 5*ms, 2*time.Second, 3*time.Second, 3*time.Second), func() { finish(errSnapshotLost) })
 	k.sendNow(snap.Address, snapshots, header.SizeVT(), func(to *process) {
 		r := to.workerOf(header.State.Desc.Table)
@@ -42,6 +49,14 @@ func (k *worker) receiveSnapshot(header *wire.SnapshotHeader, snap *shard.Snapsh
 	if !k.view.Current(header.Sender) {
 		finish(errSnapshotLost)
 		return
+	}
+	if m := k.machine; m == k.w.swapped && k.w.refillTime > 0 {
+		m.receiving = slices.DeleteFunc(m.receiving, func(until time.Duration) bool { return until <= k.w.now })
+		if len(m.receiving) >= refillsAtOnce && !header.Urgent {
+			finish(shard.ErrReceiverBusy)
+			return
+		}
+		m.receiving = append(m.receiving, k.w.now+takes)
 	}
 	spans, err := k.shard.OfferSnapshot(k.now(), header)
 	if err != nil {

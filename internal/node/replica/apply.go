@@ -107,7 +107,9 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 		}
 	}
 	r.state.Desc = next
-	r.raft.ApplyConfChange(cc)
+	for _, step := range raftSteps(cc) {
+		r.raft.ApplyConfChange(step)
+	}
 	if r.lead == nil {
 		return
 	}

@@ -28,6 +28,29 @@ func addLearner(desc *wire.Descriptor, on *wire.Identity, replaces uint64) *raft
 	return confChange(next, change(raftpb.ConfChangeAddLearnerNode, desc.NextReplica))
 }
 
+// replaceLearner puts a newcomer in the place of a refill's learner. It takes one entry, since
+// a descriptor with neither learner would no longer show that the refill had begun: see recovery.emptied.
+func replaceLearner(desc *wire.Descriptor, learner *wire.Member, on *wire.Identity) *raftpb.ConfChangeV2 {
+	removal := removeLearner(desc, learner)
+	without := descriptorIn(removal)
+	without.Generation = desc.Generation
+	addition := addLearner(without, on, learner.Replaces)
+	next := descriptorIn(addition)
+	next.Member(desc.NextReplica).Refills = true
+	return confChange(next, removal.Changes[0], addition.Changes[0])
+}
+
+// raftSteps divides an entry that changes only learners, which Raft would otherwise take for the start of a joint configuration.
+func raftSteps(cc *raftpb.ConfChangeV2) (steps []*raftpb.ConfChangeV2) {
+	if len(cc.Changes) < 2 || cc.GetTransition() == raftpb.ConfChangeTransitionJointExplicit {
+		return []*raftpb.ConfChangeV2{cc}
+	}
+	for i := range cc.Changes {
+		steps = append(steps, &raftpb.ConfChangeV2{Changes: cc.Changes[i : i+1]})
+	}
+	return steps
+}
+
 func enterJoint(desc *wire.Descriptor, learner *wire.Member) *raftpb.ConfChangeV2 {
 	next := successor(desc)
 	next.Member(learner.Replica).Role = wire.Member_INCOMING
@@ -40,7 +63,7 @@ func enterJoint(desc *wire.Descriptor, learner *wire.Member) *raftpb.ConfChangeV
 func leaveJoint(desc *wire.Descriptor) *raftpb.ConfChangeV2 {
 	next := successor(desc)
 	newcomer := memberAs(next, wire.Member_INCOMING)
-	newcomer.Role, newcomer.Replaces = wire.Member_VOTER, 0
+	newcomer.Role, newcomer.Replaces, newcomer.Refills = wire.Member_VOTER, 0, false
 	memberAs(next, wire.Member_OUTGOING).Role = wire.Member_LEARNER
 	return confChange(next)
 }

@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/node/lineage"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A group makes one move at a time, so one that gets nowhere is given up: it would stand in the way of every repair.
@@ -33,11 +34,26 @@ func (l *Leader) Move(fromStore uint64, to *wire.Identity) error {
 		return errors.New("the partition already has a replica on that store")
 	case to.Address != leaver.Address && slices.ContainsFunc(desc.Members, func(m *wire.Member) bool { return m.Address == to.Address }):
 		return errors.New("the partition has yet to replace the replica that was on that node's last disk")
-	case moving(l.state.Desc) || !l.mayChange():
+	case !l.mayChange():
+		return errBusy
+	case !moving(desc):
+		l.proposeMembership(addLearner(desc, to, leaver.Replica))
+	case l.refillWaits(leaver) && l.host.Level().Allows(level.SpreadRefills):
+		l.proposeMembership(replaceLearner(desc, memberAs(desc, wire.Member_LEARNER), to))
+	default:
 		return errBusy
 	}
-	l.proposeMembership(addLearner(desc, to, leaver.Replica))
 	return nil
+}
+
+// refillWaits reports whether a voter is to be refilled on its own node, and nothing would be wasted if another node took it over.
+func (l *Leader) refillWaits(emptied *wire.Member) bool {
+	learner := memberAs(l.state.Desc, wire.Member_LEARNER)
+	if learner == nil || learner.Replaces != emptied.Replica || learner.Address != emptied.Address || l.alive(emptied) {
+		return false
+	}
+	f := l.follower(learner.Replica)
+	return !f.rebuild.underWay() && f.match == 0
 }
 
 // mayChange allows one change to the descriptor at a time, and none while a merge is under way.
@@ -86,8 +102,10 @@ func (l *Leader) settleLearner(now time.Duration, learner *wire.Member) {
 		now-f.since > learnerPatience && l.blocksRepair(now, learner)
 	// One that has restarted would have to hear from the very voter that it may be replacing for being dead.
 	restarted := peer.Alive && peer.Boot != learner.Boot
+	// A store that has been put back logs entries again, so the descriptor must stop saying that it is gone.
+	putBack := learner.Refills && l.alive(l.state.Desc.Member(learner.Replaces))
 	switch {
-	case learner.Replaces == 0 || restarted || stuck:
+	case learner.Replaces == 0 || restarted || stuck || putBack:
 		l.proposeMembership(removeLearner(l.state.Desc, learner))
 	// A stranded leader's entry would wait in its log, and might give a vote to a newcomer that had gone by then.
 	case l.followers.caughtUp(f) && !l.Stranded() && !l.wouldSpoilSeal(now, learner):

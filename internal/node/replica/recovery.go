@@ -172,8 +172,7 @@ func (v *recovery) emptied(desc *wire.Descriptor) *wire.Member {
 		return nil
 	}
 	for _, m := range desc.GetMembers() {
-		refills := func(n *wire.Member) bool { return n.Replaces == m.Replica && n.Address == m.Address }
-		if v.mustAnswer(m) && v.responses[m.Replica].GetOtherStore() && !slices.ContainsFunc(desc.Members, refills) {
+		if v.mustAnswer(m) && v.responses[m.Replica].GetOtherStore() && !desc.Refilling(m) {
 			return m
 		}
 	}

@@ -57,6 +57,29 @@ func WritesAwait(l *Leader, follower uint64) bool {
 	return m != nil && m.Votes() && l.alive(m) && !l.followers.quorum(l.followers.takesEntries)
 }
 
+// A Need says how much a snapshot matters. More is worse.
+type Need int
+
+// What a group suffers until a snapshot has arrived.
+const (
+	NeedsNothing Need = iota // it has three replicas, and is moving one
+	NeedsReplica
+	NeedsMajority
+)
+
+// SnapshotNeed returns where a follower's snapshot would go, and how much it matters. It accepts a nil leader.
+func SnapshotNeed(l *Leader, follower uint64) (address string, need Need) {
+	switch {
+	case l == nil:
+		return "", NeedsNothing
+	case WritesAwait(l, follower):
+		need = NeedsMajority
+	case !l.Healthy():
+		need = NeedsReplica
+	}
+	return l.state.Desc.Member(follower).GetAddress(), need
+}
+
 // SnapshotSent ends what Owner.Lagging began.
 func (l *Leader) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok bool) {
 	f := l.follower(h.To)

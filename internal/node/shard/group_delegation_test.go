@@ -84,7 +84,7 @@ func TestARefillEndsWhateverBefallsADelegatedSnapshot(t *testing.T) {
 			st.tell(Conditions{Stopping: true}, "a", "b")
 			st.wantCount(5, 2, "a", "b")
 			for _, a := range st.actors {
-				if q := a.shard.snapshots; len(q.delegated)+len(q.wanted)+q.out > 0 {
+				if q := a.shard.snapshots; len(q.delegated)+len(q.wanted)+len(q.out) > 0 {
 					t.Errorf("%s is still busy with a snapshot", a.self.Address)
 				}
 			}

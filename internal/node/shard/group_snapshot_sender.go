@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"errors"
+	"maps"
 	"slices"
+	"time"
 
 	"heatsink/internal/node/background"
 	"heatsink/internal/node/partition"
@@ -13,7 +16,16 @@ import (
 // Those without which nothing can be committed may go on to twice as many, so that no move can keep them waiting.
 const maxSnapshotsOut = 4
 
+// ErrReceiverBusy is for Shard.SnapshotSent, if the receiver is taking as many snapshots as it can.
+var ErrReceiverBusy = errors.New("too many snapshots are under way")
+
+// busyRest is for how long such a receiver is offered nothing. Each offer costs both nodes a connection.
+const busyRest = 200 * time.Millisecond
+
 // A snapshotSender decides which of a shard's snapshots go next, and from where.
+//
+// The group that is in most danger goes first. Among equals, receivers share the sender evenly: a node that
+// is being refilled wants hundreds of snapshots, and in order of age they would all go before a dead node's.
 //
 // A leader that can't send one at once and at full speed delegates it to a follower, which accepts if it can do better.
 // If that comes to nothing for any reason, the leader sends it after all. See replica/delegate.go for why it is safe.
@@ -22,7 +34,8 @@ type snapshotSender struct {
 	wanted    []wantedSnapshot    // oldest first. Each follower is in it at most once a term
 	delegated []delegatedSnapshot // to followers elsewhere
 	requests  []*wire.PeerMessage // delegations from leaders elsewhere, since the last Flush
-	out       int
+	out       []*Snapshot
+	busyUntil map[string]time.Duration // by receiver
 	lastID    uint64
 }
 
@@ -35,6 +48,7 @@ type wantedSnapshot struct {
 type delegatedSnapshot struct {
 	wantedSnapshot
 	*replica.Delegation
+	receiver string
 }
 
 func (q *snapshotSender) want(g *group, follower uint64) {
@@ -48,12 +62,14 @@ func (q *snapshotSender) start() {
 			q.endDelegation(i, false)
 		}
 	}
-	for len(q.wanted) > 0 && (q.delegate(q.wanted[0]) || q.sendOwn(q.wanted[0], maxSnapshotsOut)) {
-		q.wanted = q.wanted[1:]
+	maps.DeleteFunc(q.busyUntil, func(_ string, until time.Duration) bool { return until <= q.s.now })
+	for i, need := q.next(); i >= 0; i, need = q.next() {
+		w := q.wanted[i]
+		if !q.delegate(w) && !q.sendOwn(w, maxSnapshotsOut) && (need < replica.NeedsMajority || !q.sendOwn(w, 2*maxSnapshotsOut)) {
+			break
+		}
+		q.wanted = slices.Delete(q.wanted, i, i+1)
 	}
-	q.wanted = slices.DeleteFunc(q.wanted, func(w wantedSnapshot) bool {
-		return replica.WritesAwait(w.group.replica.AsLeader(), w.follower) && q.sendOwn(w, 2*maxSnapshotsOut)
-	})
 	for _, m := range q.requests {
 		if !q.accept(m) {
 			q.answer(m.Table, m.GetDelegation(), false)
@@ -62,9 +78,46 @@ func (q *snapshotSender) start() {
 	q.requests = nil
 }
 
+// due returns when a busy receiver may be offered another, or zero.
+func (q *snapshotSender) due() (at time.Duration) {
+	for _, until := range q.busyUntil {
+		at = earliest(at, until)
+	}
+	return at
+}
+
+// next returns the index of the wanted snapshot whose turn it is, or -1.
+func (q *snapshotSender) next() (best int, worst replica.Need) {
+	best, fewest := -1, 0
+	for i, w := range q.wanted {
+		receiver, need := replica.SnapshotNeed(w.group.replica.AsLeader(), w.follower)
+		if _, busy := q.busyUntil[receiver]; busy && need < replica.NeedsMajority {
+			continue
+		}
+		if sending := q.underWay(receiver); best < 0 || need > worst || need == worst && sending < fewest {
+			best, worst, fewest = i, need, sending
+		}
+	}
+	return best, worst
+}
+
+func (q *snapshotSender) underWay(receiver string) (count int) {
+	for _, snap := range q.out {
+		if snap.Address == receiver {
+			count++
+		}
+	}
+	for _, d := range q.delegated {
+		if d.receiver == receiver {
+			count++
+		}
+	}
+	return count
+}
+
 // rate returns how fast a snapshot that began now could be sent, and whether another node might do better.
 func (q *snapshotSender) rate() (rate float64, lowered bool) {
-	if q.out >= maxSnapshotsOut {
+	if len(q.out) >= maxSnapshotsOut {
 		return 0, true
 	}
 	return q.s.cfg.Background.RateFor(q.s.now, background.SendingSnapshots)
@@ -72,7 +125,7 @@ func (q *snapshotSender) rate() (rate float64, lowered bool) {
 
 // sendOwn returns false if the snapshot must wait for its turn.
 func (q *snapshotSender) sendOwn(w wantedSnapshot, mostOut int) bool {
-	if q.out >= mostOut {
+	if len(q.out) >= mostOut {
 		return false
 	}
 	if header := w.group.replica.AsLeader().SnapshotFor(w.follower); header != nil && !w.group.retired {
@@ -84,12 +137,16 @@ func (q *snapshotSender) sendOwn(w wantedSnapshot, mostOut int) bool {
 }
 
 func (q *snapshotSender) send(h *wire.SnapshotHeader, d *wire.Delegation) {
-	q.out++
-	q.s.cfg.Env.SendSnapshot(&Snapshot{h.State.Desc.Member(h.To).Address, h, q.s.cfg.Engine.View(partition.Spans(h.State)), d})
+	snap := &Snapshot{h.State.Desc.Member(h.To).Address, h, q.s.cfg.Engine.View(partition.Spans(h.State)), d}
+	q.out = append(q.out, snap)
+	q.s.cfg.Env.SendSnapshot(snap)
 }
 
 func (q *snapshotSender) sent(snap *Snapshot, err error) {
-	q.out--
+	q.out = slices.DeleteFunc(q.out, func(other *Snapshot) bool { return other == snap })
+	if errors.Is(err, ErrReceiverBusy) {
+		q.busyUntil[snap.Address] = q.s.now + busyRest
+	}
 	desc := snap.Header.State.Desc
 	g := q.s.tables.group(desc.Table, desc.Id)
 	if g != nil && err != nil {
@@ -114,7 +171,8 @@ func (q *snapshotSender) delegate(w wantedSnapshot) bool {
 		return false
 	}
 	q.lastID++
-	q.delegated = append(q.delegated, delegatedSnapshot{w, d})
+	receiver, _ := replica.SnapshotNeed(w.group.replica.AsLeader(), w.follower)
+	q.delegated = append(q.delegated, delegatedSnapshot{w, d, receiver})
 	q.s.runQueue.add(w.group)
 	return true
 }

@@ -151,7 +151,7 @@ type Shard struct {
 func Open(now time.Duration, cfg Config) *Shard {
 	s := &Shard{clock: &clock{now}, cfg: cfg}
 	s.host = newHost(&s.cfg)
-	s.collector.host, s.snapshots.s = s.host, s
+	s.collector.host, s.snapshots = s.host, snapshotSender{s: s, busyUntil: map[string]time.Duration{}}
 	s.early.peer = s.host.Peer
 	s.server = &server{clock: s.clock, host: s.host, runQueue: &s.runQueue, bulk: bulk{limit: maxBulk}}
 	keeper := gatekeeper{s.server}
@@ -262,6 +262,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
 	next = earliest(earliest(next, s.server.overdue.due), s.server.catchUps.next(&s.footprint))
 	next = earliest(earliest(next, s.server.feeders.next(now)), s.host.syncDue)
+	next = earliest(next, s.snapshots.due())
 	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}

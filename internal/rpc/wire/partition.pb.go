@@ -483,6 +483,7 @@ type Member struct {
 	// forgotten nothing since that run began has forgotten nothing of the replica.
 	Boot          uint64 `protobuf:"fixed64,5,opt,name=boot,proto3" json:"boot,omitempty"`
 	Replaces      uint64 `protobuf:"varint,6,opt,name=replaces,proto3" json:"replaces,omitempty"` // for a learner, the replica whose place it will take; zero if it is on its way out
+	Refills       bool   `protobuf:"varint,7,opt,name=refills,proto3" json:"refills,omitempty"`   // it has taken over from a learner on the node of that replica, whose disk was known to be gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +558,13 @@ func (x *Member) GetReplaces() uint64 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *Member) GetRefills() bool {
+	if x != nil {
+		return x.Refills
+	}
+	return false
 }
 
 // Settings are the table's record, which every one of its partitions logs.
@@ -3299,14 +3307,15 @@ const file_partition_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xec\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x86\x02\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12,\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x18.heatsink.v1.Member.RoleR\x04role\x12\x12\n" +
 	"\x04boot\x18\x05 \x01(\x06R\x04boot\x12\x1a\n" +
-	"\breplaces\x18\x06 \x01(\x04R\breplaces\":\n" +
+	"\breplaces\x18\x06 \x01(\x04R\breplaces\x12\x18\n" +
+	"\arefills\x18\a \x01(\bR\arefills\":\n" +
 	"\x04Role\x12\t\n" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +

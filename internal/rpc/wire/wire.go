@@ -11,6 +11,8 @@ package wire
 //go:generate ./generate.sh
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"heatsink/internal/data/keyspace"
@@ -44,6 +46,11 @@ func (d *Descriptor) Member(replica uint64) *Member {
 		}
 	}
 	return nil
+}
+
+// Refilling reports whether a member is being replaced because its node has come back with another disk.
+func (d *Descriptor) Refilling(m *Member) bool {
+	return slices.ContainsFunc(d.GetMembers(), func(n *Member) bool { return n.Replaces == m.Replica && (n.Address == m.Address || n.Refills) })
 }
 
 // MemberOn returns the member on this store, or nil.

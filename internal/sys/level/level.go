@@ -36,6 +36,7 @@ const (
 	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
+	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
 
 	latest Level = 5
 )
@@ -44,6 +45,8 @@ const (
 // "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
 	5: {
+		"Member.refills",
+
 		// Salvage, which needs no gate: nothing of it is stored, and release 0.4 finds no order in these.
 		"AdminOp.salvage", "Salvage.verdicts", "SalvageOrders.choose", "SalvageOrders.approved", "LostPartitions.tables",
 		"LostPartition.unchosen", "LostPartition.desc", "LostPartition.verdicts",
