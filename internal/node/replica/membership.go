@@ -38,7 +38,7 @@ func (l *Leader) Move(fromStore uint64, to *wire.Identity) error {
 		return errBusy
 	case !moving(desc):
 		l.proposeMembership(addLearner(desc, to, leaver.Replica))
-	case l.refillWaits(leaver) && l.host.Level().Allows(level.SpreadRefills):
+	case l.followers.refillWaits(leaver) && l.host.Level().Allows(level.SpreadRefills):
 		l.proposeMembership(replaceLearner(desc, memberAs(desc, wire.Member_LEARNER), to))
 	default:
 		return errBusy
@@ -47,12 +47,12 @@ func (l *Leader) Move(fromStore uint64, to *wire.Identity) error {
 }
 
 // refillWaits reports whether a voter is to be refilled on its own node, and nothing would be wasted if another node took it over.
-func (l *Leader) refillWaits(emptied *wire.Member) bool {
-	learner := memberAs(l.state.Desc, wire.Member_LEARNER)
-	if learner == nil || learner.Replaces != emptied.Replica || learner.Address != emptied.Address || l.alive(emptied) {
+func (fs *followers) refillWaits(emptied *wire.Member) bool {
+	learner := memberAs(fs.state.Desc, wire.Member_LEARNER)
+	if learner == nil || learner.Replaces != emptied.Replica || learner.Address != emptied.Address || fs.alive(emptied) {
 		return false
 	}
-	f := l.follower(learner.Replica)
+	f := fs.find(learner.Replica)
 	return !f.rebuild.underWay() && f.match == 0
 }
 
