@@ -43,4 +43,5 @@ Choices no longer depend on each other, so the code that made a table's choices 
 - One more answer from the operator, in most salvages from a follower that stopped within a second of a write.
 - The log of combined writes has only a digest of each request ID, and only the item after the last of them. Logging the IDs would spend the ceiling that combining saves.
 - An undo writes items. It doesn't restore or remove the records of request IDs, nor change a transaction's items in other partitions.
+- A salvage's new generation voids some commands that had raised the fence, such as a new epoch for transactions, and so voids the writes behind them. We found this by reading, after the rest was built, and a story on the stage then showed it. It takes a follower that had logged well past what it had applied. Such writes are listed as `Unkeepable`, committed or not. Applying them would mean changing the state machine, which newcomers of 0.4 also run on that log, or replaying splits and merges without their effects. Neither was tried.
 - The operator's certificate can now read the items in a replica's unapplied log.

@@ -400,6 +400,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H300](h300-systemd-kills-every-node.md) | under the shipped systemd unit, no node could start | fixed |
 | [H301](h301-a-killed-follower-distrusts-its-catalog.md) | a killed control process called its sound catalog damaged, and a majority didn't serve | fixed |
 | [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
+| [H360](h360-a-refill-stops-other-repairs.md) | a refill stopped every other repair | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
 
 **Tools**

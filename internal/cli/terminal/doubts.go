@@ -31,12 +31,14 @@ type doubt struct {
 	Prepares         string          `json:",omitempty"`
 	IfCommitted      json.RawMessage `json:",omitempty"`
 	Commits, Cancels []string        `json:",omitempty"`
+	Unkeepable       bool            `json:",omitempty"`
 	Entry            uint64
 	Log              string // names the log as it was, so that no line about another state of it is the same
 }
 
 func doubtOf(table *wire.Table, w *wire.LoggedWrite, before, after item.Item) doubt {
 	d := doubt{Table: table.Name, Key: itemJSON(wire.SchemaOf(table).Attributes(w.Key)), Before: itemJSON(before), After: itemJSON(after), Entry: w.Index}
+	d.Unkeepable = w.Unkeepable
 	if utf8.Valid(w.RequestId) {
 		d.RequestID = string(w.RequestId)
 	} else {
@@ -129,11 +131,11 @@ func (r reviewer) read(table *wire.Table, p *wire.LostPartition, hash uint64, sa
 			if w.Changes && w.Prepares == 0 {
 				written[string(w.Key)] = after
 			}
-			if w.Index <= first.Committed || !slices.ContainsFunc(salvaged, func(r keyspace.Range) bool { return r.Contains(w.Hash) }) {
+			if w.Index <= first.Committed && !w.Unkeepable || !slices.ContainsFunc(salvaged, func(r keyspace.Range) bool { return r.Contains(w.Hash) }) {
 				continue
 			}
 			if !r.keep {
-				verdict.KeepTo = min(verdict.KeepTo, w.Index-1)
+				verdict.KeepTo = min(verdict.KeepTo, max(w.Index-1, first.Committed))
 			}
 			d := doubtOf(table, w, before, after)
 			d.Log = name

@@ -32,10 +32,13 @@ func Review(r *Replica, q *wire.LogQuestion) (*wire.LogPage, error) {
 	page, disk, spent := &wire.LogPage{Log: Held(r), Committed: knownCommitted(r, q.Lost)}, r.host.Reader(), 0
 	for cmd := range commandsAfter(r, state, r.log.last.index) {
 		spent += cmd.SizeVT()
-		if applyOutdated(unwritten{disk}, state, cmd) && cmd.GetWrite() != nil {
-			for it := range cmd.GetWrite().Items {
+		// The new generation voids some commands that had raised the fence, and with them the writes that were evaluated afterwards.
+		write := cmd.GetWrite()
+		unkeepable := write.GetFence() > state.Fence
+		if applyOutdated(unwritten{disk}, state, cmd) && write != nil || unkeepable {
+			for it := range write.Items {
 				w := partition.Describe(disk, r.name.Table, it)
-				w.Index = state.Applied
+				w.Index, w.Unkeepable = state.Applied, unkeepable
 				page.Writes, spent = append(page.Writes, w), spent+w.SizeVT()
 			}
 		}

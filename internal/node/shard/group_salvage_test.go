@@ -380,6 +380,40 @@ func TestNoOrderIsObeyedUnlessItsVerdictFitsTheLog(t *testing.T) {
 	st.wantCount(1, 2)
 }
 
+// logWithoutCommits lets a follower have every entry, and no news of a commit.
+func (st *stage) logWithoutCommits(name string) {
+	known := st.holder(name, 0).replica.State().Applied
+	st.drop = func(_, to string, m *wire.PeerMessage) bool {
+		if raft := m.GetRaft(); raft != nil && to == name {
+			raft.Commit = min(raft.Commit, known)
+		}
+		return false
+	}
+}
+
+// A new epoch raises the fence. A salvage voids that command, and so the write behind it.
+func TestAWriteThatASalvageCannotKeepIsListedAsSuch(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.do(st.increment(1))
+	st.run(2 * time.Second)
+	st.logWithoutCommits("b")
+	st.do(st.increment(1))
+	g := st.holder("a", 1)
+	epoch := &wire.Command{Kind: &wire.Command_Transactions{Transactions: &wire.TransactionCommand{Generation: g.applied().Generation, Epoch: 5}}}
+	st.actors["a"].do(func() { g.lead.command(epoch, func(bool) {}); g.s.runQueue.add(g) })
+	st.run(100 * time.Millisecond)
+	st.do(st.increment(1))
+	st.run(100 * time.Millisecond)
+	st.kill("a")
+	st.kill("c")
+	st.drop = nil
+	if _, doubtful := st.review("b", 1, nil); len(doubtful) != 2 || doubtful[0].Unkeepable || !doubtful[1].Unkeepable {
+		t.Fatalf("these are in doubt: %v", doubtful)
+	}
+	st.salvage("b", "d", "e")
+	st.wantCount(1, 2)
+}
+
 func TestALongTailOfDoubtfulWritesIsListedInPages(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d", "e")
 	const items = 12
@@ -393,13 +427,7 @@ func TestALongTailOfDoubtfulWritesIsListedInPages(t *testing.T) {
 		st.do(write(hash, &wire.Write{Kind: wire.Write_PUT, Item: large}))
 	}
 	st.run(2 * time.Second)
-	known := st.holder("b", 0).replica.State().Applied
-	st.drop = func(_, to string, m *wire.PeerMessage) bool { // b gets every entry, and no news of a commit
-		if raft := m.GetRaft(); raft != nil && to == "b" {
-			raft.Commit = min(raft.Commit, known)
-		}
-		return false
-	}
+	st.logWithoutCommits("b")
 	for hash := range uint64(items) {
 		st.do(write(hash, &wire.Write{Kind: wire.Write_DELETE}))
 	}

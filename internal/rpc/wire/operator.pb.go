@@ -650,7 +650,7 @@ type LogPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Log           *HeldLog               `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	Committed     uint64                 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"` // entries after this index are in doubt
-	Writes        []*LoggedWrite         `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`        // in order, and only those that take effect if the log is kept
+	Writes        []*LoggedWrite         `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`        // in order, and without those that were void from the start
 	Resume        *PartitionState        `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`        // absent on the last page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -728,6 +728,7 @@ type LoggedWrite struct {
 	Prepares      uint64                 `protobuf:"fixed64,9,opt,name=prepares,proto3" json:"prepares,omitempty"`       // an attempt at a transaction. The change takes effect only if that commits
 	Commits       []uint64               `protobuf:"fixed64,10,rep,packed,name=commits,proto3" json:"commits,omitempty"` // attempts
 	Cancels       []uint64               `protobuf:"fixed64,11,rep,packed,name=cancels,proto3" json:"cancels,omitempty"`
+	Unkeepable    bool                   `protobuf:"varint,12,opt,name=unkeepable,proto3" json:"unkeepable,omitempty"` // it rests on a command that a salvage voids, so it is void too, though it may have been acknowledged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +840,13 @@ func (x *LoggedWrite) GetCancels() []uint64 {
 	return nil
 }
 
+func (x *LoggedWrite) GetUnkeepable() bool {
+	if x != nil {
+		return x.Unkeepable
+	}
+	return false
+}
+
 var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
@@ -906,7 +914,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\v2\x14.heatsink.v1.HeldLogR\x03log\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x120\n" +
 	"\x06writes\x18\x03 \x03(\v2\x18.heatsink.v1.LoggedWriteR\x06writes\x123\n" +
-	"\x06resume\x18\x04 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x06resume\"\x9a\x02\n" +
+	"\x06resume\x18\x04 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x06resume\"\xba\x02\n" +
 	"\vLoggedWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x10\n" +
@@ -920,7 +928,10 @@ const file_operator_proto_rawDesc = "" +
 	"\bprepares\x18\t \x01(\x06R\bprepares\x12\x18\n" +
 	"\acommits\x18\n" +
 	" \x03(\x06R\acommits\x12\x18\n" +
-	"\acancels\x18\v \x03(\x06R\acancels2\xa0\x04\n" +
+	"\acancels\x18\v \x03(\x06R\acancels\x12\x1e\n" +
+	"\n" +
+	"unkeepable\x18\f \x01(\bR\n" +
+	"unkeepable2\xa0\x04\n" +
 	"\bOperator\x129\n" +
 	"\tTrustDisk\x12\x12.heatsink.v1.Trust\x1a\x18.heatsink.v1.DiskTrusted\x12:\n" +
 	"\n" +

@@ -312,6 +312,7 @@ func (m *LoggedWrite) CloneVT() *LoggedWrite {
 	r.Hash = m.Hash
 	r.Changes = m.Changes
 	r.Prepares = m.Prepares
+	r.Unkeepable = m.Unkeepable
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -851,6 +852,9 @@ func (this *LoggedWrite) EqualVT(that *LoggedWrite) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Unkeepable != that.Unkeepable {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1618,6 +1622,16 @@ func (m *LoggedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unkeepable {
+		i--
+		if m.Unkeepable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Cancels) > 0 {
 		for iNdEx := len(m.Cancels) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2032,6 +2046,9 @@ func (m *LoggedWrite) SizeVT() (n int) {
 	}
 	if len(m.Cancels) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Cancels)*8)) + len(m.Cancels)*8
+	}
+	if m.Unkeepable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4246,6 +4263,26 @@ func (m *LoggedWrite) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancels", wireType)
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unkeepable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unkeepable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
