@@ -83,7 +83,7 @@ func newControl(w *world, policy controller.Policy) *control {
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
 		Policy: c.policy, Founding: c.founding, CellSize: c.w.CellSize, Level: cmp.Or(c.w.level, level.NewGate(level.Newest)),
-		FirstKey: &wire.AccessKey{Id: "first"}, EscrowKey: escrowKey(c.w.history.Seed),
+		FirstKey: &wire.AccessKey{Id: "first"}, EscrowKey: new([32]byte),
 		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
@@ -122,6 +122,9 @@ func (c *control) nudge() {
 
 func (c *control) flush() {
 	out := c.Flush(c.now())
+	if !c.w.extremes {
+		c.depositAtOnce(&out)
+	}
 	c.nudged = false
 	c.w.guilds.followCatalog()
 	for key, value := range out.Records {
@@ -156,6 +159,32 @@ func (c *control) flush() {
 	}
 	for _, address := range slices.Sorted(maps.Keys(batches)) {
 		c.send(c.w.machine(address), batches[address])
+	}
+}
+
+// depositAtOnce has the escrow's deposits take no time and no random draws, if their nodes are in reach, and adds what follows to the output.
+// It is for scenarios, which measure traffic to the millisecond. In the other runs deposits cross the network, amid the faults.
+func (c *control) depositAtOnce(out *controller.Output) {
+	for made := true; made; {
+		made = false
+		out.Commands = slices.DeleteFunc(out.Commands, func(command controller.Command) bool {
+			more, m := command.Op.GetKeepDeposits(), c.w.machine(command.Address)
+			if more == nil {
+				return false
+			}
+			result := new(wire.AdminResult)
+			if m.process != nil && c.w.network.path(c.host, m.host).cuts+c.w.network.path(m.host, c.host).cuts == 0 {
+				result = m.process.keepNow(more)
+			}
+			c.Answer(c.now(), command, result)
+			made = made || result.Status == wire.AdminResult_OK
+			return true
+		})
+		if made {
+			next := c.Flush(c.now())
+			maps.Copy(out.Records, next.Records)
+			out.Commands, out.Settled = append(out.Commands, next.Commands...), append(out.Settled, next.Settled...)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -19,23 +20,17 @@ func catalogGoesBack(seed uint64) bool {
 	return among(seed, firstOldCatalogSeed) || among(seed, firstCellSeed) && seed%3 == 0
 }
 
-// escrowKey is nil in the runs that would never read the escrow.
-func escrowKey(seed uint64) *[32]byte {
-	if catalogGoesBack(seed) {
-		return new([32]byte)
-	}
-	return nil
-}
-
 // keep is a node's part in the escrow.
 func (p *process) keep(more *wire.Deposits, done func(*wire.AdminResult)) {
-	p.after(p.machine.syncTime, func() {
-		result := new(wire.AdminResult)
-		if all, ok := p.machine.disk.deposits.With(more); ok && more.ToStore == p.self.Store {
-			p.machine.disk.deposits, result.Status = all, wire.AdminResult_OK
-		}
-		done(result)
-	})
+	p.after(p.machine.syncTime, func() { done(p.keepNow(more)) })
+}
+
+func (p *process) keepNow(more *wire.Deposits) *wire.AdminResult {
+	result := new(wire.AdminResult)
+	if all, ok := p.machine.disk.deposits.With(more); ok && more.ToStore == p.self.Store {
+		p.machine.disk.deposits, result.Status = all, wire.AdminResult_OK
+	}
+	return result
 }
 
 const serialTag, passingTable = "serial", "passing"
@@ -174,7 +169,7 @@ func (o *owner) finish() {
 		o.check()
 		for _, t := range c.tables {
 			if found, err := c.DescribeTable(t.name); err != nil || found.Unsure || found.Status != wire.Table_ACTIVE {
-				return "control has not caught up with " + t.name + ": " + found.String() + status.Convert(err).Message()
+				return "control has not caught up with " + t.name + ": " + found.String() + status.Convert(err).Message() + fmt.Sprint(c.DescribeCluster(c.now()).Waiting)
 			}
 		}
 		_, err := c.DeleteTable(c.now(), o.w.id(), passingTable)
