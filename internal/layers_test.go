@@ -25,7 +25,7 @@ var mayImport = map[string][]string{
 	"control":  {"sys", "data", "rpc", "fairness", "backup"},
 	"node":     {"sys", "data", "rpc", "fairness", "backup", "control/client"},
 	"router":   {"sys", "data", "rpc", "fairness", "control/client"},
-	"cli":      {"sys", "data", "rpc", "fairness", "backup/bucket", "router"},
+	"cli":      {"sys", "data", "rpc", "fairness", "backup/bucket", "router", "control/client"},
 	"lab":      {"sys", "data", "rpc", "fairness", "backup", "control", "node", "router", "cli"},
 }
 

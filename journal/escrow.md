@@ -20,7 +20,7 @@ Control leaves three encrypted *deposits* with the nodes.
 2. **After a founding, control waits for enough keepers that one of them is in every such half**, and for 3 s for any other node. Until then it changes nothing, describes no table, and gives routers no keys. It then takes the latest version of each part. An ordinary election doesn't begin this again.
 3. **Keepers change through a joint configuration.** So an old list of keepers leads to the next, and any node can show an empty catalog a list.
 4. **No partition hears of a call before the keepers.** So a creation that is cut short can be finished, and a change is never found without its outcome.
-5. **The escrow with the earliest origin is the cluster's.** One that an empty catalog began beside new nodes only adds its keys and unfinished backups, until it has met enough of the other's keepers to [take it over](bugs/d212-restart-follows-a-stale-escrow.md).
+5. **Escrows are never merged.** An operator [founds a cluster](founding.md), and a node that holds another's escrow is turned away.
 
 A deposit is encrypted with AES-GCM, and its part and version are authenticated. The key comes from a secret in control's `cluster.json`, which rotations and `new-key` leave alone.
 A folder from before 0.4 has none, so there it is derived from control's private key, and written down at the next rotation.
@@ -48,12 +48,11 @@ With an even number of keepers, exactly half can't serve both to write and to ca
 - A change waits for one more sync on the keepers, and a new table for that before its replicas are made.
 - With over half of the keepers out of reach, such as two nodes of three, a change gets a 500, and its table stays `CREATING`, `UPDATING` or `DELETING`. `declare-lost` and `remove` don't wait, since they end such waits.
 - After control's machines have rebooted with half of the keepers down, a router that starts serves nobody until one returns, or an operator runs `trust-disks`. With any node down, the catch-up takes 3 s.
-- A new cluster's routers are ready only once two nodes have reported.
+- A new cluster's routers are ready only once it has been founded.
 
 ## What it doesn't reach
 
-**An empty catalog that hears only new nodes, three or more, takes them for a new cluster.** It has the same folders, flags and messages as a new cluster's control, which must serve with no further step. A running router [tells the two apart](bugs/d199-running-router-believes-a-new-cluster.md) as soon as it calls.
-Once an old node reports, the earlier keys come back, and its tables are [listed](../docs/runbooks/old-catalog.md#tables-that-control-has-not-taken-back).
+Until 0.4, an empty catalog that heard only new nodes, three or more, took them for a new cluster, and later merged the two escrows. [An operator's command](founding.md) has ended that.
 
 A deposit that turns up after the catch-up adds keys and bars copies of its calls, but changes no table. Unless the catch-up was cut short, it was never acknowledged, and a deletion must not take effect after its owner has seen the table alive.
 
@@ -63,4 +62,4 @@ An independent tester of old catalogs judges that the first argument holds only 
 
 ## Tests
 
-The controller's are in `escrow_test.go`. The simulation has the escrow in the runs whose catalog goes back, and in no others.
+The controller's are in `recovery_escrow_test.go`. The simulation has the escrow [in every run](founding.md#the-escrow-in-every-simulated-run).

@@ -34,6 +34,7 @@ type cli struct {
 	Init    initCmd        `cmd:"" help:"Make the certificates and the first access key of a new cluster."`
 	Secrets secretsCmd     `cmd:"" help:"Give each role only its own certificate, and rotate them."`
 	Control controlCmd     `cmd:"" help:"Run a control process: the catalog of tables, keys and nodes, and placement."`
+	Found   terminal.Found `cmd:"" help:"Found a new cluster, once. It serves nothing until then."`
 	Node    nodeCmd        `cmd:"" help:"Run a storage node."`
 	Router  routerCmd      `cmd:"" help:"Run a router: the stateless process that clients talk to."`
 	Version versionCmd     `cmd:"" help:"Print the version of this binary."`

@@ -76,6 +76,75 @@ func startDev(t *testing.T, dir string, env []string, flags ...string) (dev *com
 
 func alive(p cluster.Process) bool { return syscall.Kill(p.Pid, 0) == nil }
 
+// The members of a dev cluster are started by hand, on empty folders.
+func TestAClusterServesOnlyOnceItIsFoundedAndIsFoundedOnce(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	dev, manifest := startDev(t, dir, nil, "--nodes=3", "--controls=1", "--routers=1")
+	dev.Signal(syscall.SIGTERM)
+	dev.mustSucceed(t)
+	control, c := manifest.Processes[0], client.New(manifest.Endpoints(), manifest.AccessKey, manifest.SecretKey)
+	found := func() *command {
+		return start(t, nil, "found", "--secrets", filepath.Join(dir, "secrets"), "--control", control.Address)
+	}
+	empty := func(processes ...cluster.Process) {
+		for _, p := range processes {
+			if err := os.RemoveAll(p.Dir); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	startAll := func() (members []*command) {
+		for _, p := range manifest.Processes {
+			members = append(members, start(t, nil, p.Argv[1:]...))
+		}
+		return members
+	}
+	killAll := func(members []*command) {
+		for _, m := range members {
+			m.Kill()
+		}
+	}
+	listTables := func(ctx context.Context) error { return c.Call(ctx, client.Dynamo+"ListTables", struct{}{}, nil) }
+	wantRefusal := func(again *command) {
+		t.Helper()
+		if again.Wait() == nil || !strings.Contains(again.stderr.String(), "founded before") {
+			t.Errorf("a second founding said %q", &again.stderr)
+		}
+	}
+
+	empty(manifest.Processes...)
+	members := startAll()
+	eventually(t, func(ctx context.Context) error {
+		if err := listTables(ctx); err == nil {
+			t.Fatal("it serves without having been founded")
+		} else if !strings.Contains(err.Error(), "heatsink found") {
+			return err
+		}
+		return nil
+	})
+	if killAll(members); !strings.Contains(members[0].stderr.String(), "has not been founded") {
+		t.Errorf("control logged %s", &members[0].stderr)
+	}
+
+	first := found() // before any other process
+	members = startAll()
+	first.mustSucceed(t)
+	eventually(t, listTables)
+	wantRefusal(found())
+
+	killAll(members)
+	empty(control)
+	members = startAll()
+	wantRefusal(found())
+	eventually(t, listTables)
+
+	killAll(members)
+	empty(manifest.Processes...) // as if dev had been stopped before it could found the cluster
+	startDev(t, dir, nil)
+	eventually(t, listTables)
+}
+
 func TestDevServesAndResumes(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -1,6 +1,7 @@
 # Five control processes, six nodes and two routers. This has not been run on a cluster.
 # Build the image from this source, with deploy/Dockerfile.
-# docs/operations.md, "Containers and Kubernetes", has the commands that come before it.
+# docs/operations.md, "Containers and Kubernetes", has the commands that come before it, and the one that founds the cluster afterwards.
+# Run that one by hand, once. No Job or hook may: beside emptied pods it would found a second cluster. The routers are unready until then.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: heatsink}

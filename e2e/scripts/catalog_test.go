@@ -1,12 +1,8 @@
 package scripts
 
-import (
-	"testing"
+import "testing"
 
-	"heatsink/internal/lab/knownbug"
-)
-
-func TestASecondLeaderStillBelievesARunningRouter(t *testing.T) {
+func TestASecondLeaderTakesNoEmptyNodesForANewCluster(t *testing.T) {
 	play(t, "catalog/second_leader_forgets_the_router.py")
 }
 
@@ -14,20 +10,16 @@ func TestARebootFollowsNoStaleEscrow(t *testing.T) {
 	replay(t, "catalog/restart_follows_a_stale_escrow.py")
 }
 
-func TestARouterUndoesAFalseStartAfterControlHasRebooted(t *testing.T) {
-	play(t, "catalog/reboot_forgets_the_false_start.py")
+func TestARebootTakesNoEmptyNodesForANewCluster(t *testing.T) {
+	play(t, "catalog/empty_catalog_reboots_beside_empty_nodes.py")
 }
 
-func TestAFalseStartDeniesNoTableThoughTheFirstOldNodeMissedTheClustersGrowth(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D199", shown) {
-		play(t, "catalog/false_start_denies_tables_after_growth.py")
-	}
+func TestAnEmptyCatalogDeniesNoTableThoughTheFirstOldNodeMissedTheClustersGrowth(t *testing.T) {
+	play(t, "catalog/empty_catalog_denies_no_table_after_growth.py")
 }
 
-func TestASecondRollCallWaitsForNoRemovedNode(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H190", shown) {
-		play(t, "catalog/second_roll_call_waits_for_removed_nodes.py", "none", "stale")
-	}
+func TestAnEmptyCatalogWaitsForNoRemovedNode(t *testing.T) {
+	play(t, "catalog/empty_catalog_waits_for_no_removed_node.py", "none", "stale")
 }
 
 func TestAnOldCatalogUndoesNoChange(t *testing.T) {

@@ -5,8 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 // AssessDisk needs no elected process. One that is elected also names the nodes.
@@ -40,6 +45,23 @@ func (s *service) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskT
 	}
 	answer.WasWaiting, answer.Old = waiting, answer.Old && !trust.EvenIfOld
 	return answer, nil
+}
+
+// Found is for the elected process. It holds the call for a moment if the nodes have yet to report, so that a new cluster starts without a pause.
+func (s *service) Found(ctx context.Context, request *wire.FoundRequest) (*wire.Empty, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	origin := client.OriginOf(ctx)
+	for end := time.Now().Add(settleWait); ; {
+		answer, err := decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+			return &wire.Empty{}, controller.Found(st, now, origin, int(request.Nodes))
+		})
+		if status.Code(err) != codes.Unavailable || err == errDeposed || time.Now().After(end) || !wait.For(ctx, longestRest) {
+			return answer, keepCaller(ctx, err)
+		}
+	}
 }
 
 // SalvageTables is for the elected process.

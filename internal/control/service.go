@@ -107,7 +107,7 @@ func (s *service) openController(ctx context.Context, term *catalog.Term) (*cont
 	cryptorand.Read(seed[:])
 	return controller.Open(controller.Config{
 		Policy: s.cfg.Policy, Founding: term.FoundingNumber(), Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date,
-		Level: s.level.Gate, OwnerPlans: true, EscrowKey: s.secrets.EscrowKey(),
+		Level: s.level.Gate, OwnerPlans: true, EscrowKey: *s.secrets.EscrowKey(),
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
 			Comment: "made by heatsink init", CreatedMs: s.time.date(),
@@ -194,7 +194,11 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	case heardOnce:
 		ack.Ops = l.sender.collect(report.Node.Address)
 	}
+	admitted := false
 	l.with(func(st *controller.Controller, now time.Duration) {
+		if admitted, err = st.Escrow.Admit(now, report); !admitted {
+			return
+		}
 		ack.WantFull, ack.LostStores = st.Report(now, report) || heard == heardTwice, l.lost
 		controller.TellOfLinks(st, report.Node.Address, ack)
 		ack.Replicated = st.Replicated(now, report.Node.Address)
@@ -203,6 +207,9 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		voters = st.NodesInService()
 		ack.Nodes = st.NodeListFor(report)
 	})
+	if !admitted {
+		return &wire.NodeReportAck{WantFull: true}, err
+	}
 	ack.Level = uint32(s.level.Level())
 	s.time.hearNode(report, voters, ack)
 	s.metrics.reports.Inc()
@@ -364,10 +371,6 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	s.time.hearRouter(request)
 	if request.Founding != 0 && request.Founding != l.term.Founding() {
 		request.Cursor = 0
-		l.with(func(st *controller.Controller, now time.Duration) {
-			_, digest := st.NodeAddresses(request.NodesDigest)
-			st.Escrow.HearOfEarlierFounding(now, request.Origin, request.NodesDigest != 0 && request.NodesDigest != digest)
-		})
 	}
 	if err := l.awaitCatchUp(ctx); err != nil { // a router must not be given an old catalog's keys
 		return nil, keepCaller(ctx, err)
@@ -388,7 +391,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	}
 	changes, err := decideIn(ctx, l, l.besidePlan, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
-		changes.Founding, changes.Origin = l.term.Founding(), st.Escrow.Origin()
+		changes.Founding = l.term.Founding()
 		changes.Nodes, changes.NodesDigest = st.NodeAddresses(request.NodesDigest)
 		s.time.tellRouter(changes)
 		return changes, nil

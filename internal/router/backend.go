@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +53,7 @@ func (b *backend) Clock() *clock.Clock { return &b.date }
 
 // watch is all that an idle router does: one long poll, whatever the number of tables.
 func (b *backend) watch(ctx context.Context) {
-	var cursor, nodesDigest, founding, origin uint64
+	var cursor, nodesDigest, founding uint64
 	var steady clock.Steady
 	var remembered clock.Memory
 	voter := rand.Uint64()
@@ -60,7 +61,7 @@ func (b *backend) watch(ctx context.Context) {
 		began := time.Now()
 		asked := clock.At(began)
 		request := &wire.WatchRequest{
-			Cursor: cursor, NodesDigest: nodesDigest, Founding: founding, Origin: origin,
+			Cursor: cursor, NodesDigest: nodesDigest, Founding: founding,
 			WantsTime: hurried || !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked), RememberedMs: remembered.Ms(asked),
 		}
 		changes, err := b.poll(ctx, request)
@@ -70,13 +71,14 @@ func (b *backend) watch(ctx context.Context) {
 		if hurried = err == errKeyDoubted; hurried {
 			continue
 		} else if err != nil {
+			b.unfounded.Store(strings.Contains(err.Error(), wire.Unfounded))
 			if !b.outOfTouch.Swap(true) && ctx.Err() == nil {
 				slog.Warn("out of touch with control; known tables and keys still work", "err", err)
 			}
 			wait.For(ctx, watchPause)
 			continue
 		}
-		cursor, nodesDigest, founding, origin = changes.Cursor, changes.NodesDigest, changes.Founding, changes.Origin
+		cursor, nodesDigest, founding = changes.Cursor, changes.NodesDigest, changes.Founding
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs, changes.AgreedMs) // before the keys, which let requests in
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		remembered.Hear(clock.Now(), changes.AgreedMs)

@@ -20,8 +20,9 @@ const maxKeyWaiters, crowdPatience = 1024, 250 * time.Millisecond
 
 // These are plain errors, since /readyz shows the first as it is. The front door takes them for UNAVAILABLE.
 var (
-	errNoKeys  = errors.New("this router has not yet heard from control")
-	errKeysOld = errors.New("this router knows no such access key, but has yet to hear from control whether it is new")
+	errNoKeys    = errors.New("this router has not yet heard from control")
+	errUnfounded = errors.New(wire.Unfounded)
+	errKeysOld   = errors.New("this router knows no such access key, but has yet to hear from control whether it is new")
 )
 
 // keys are the valid access keys, as control last listed them.
@@ -30,6 +31,7 @@ type keys struct {
 	started    time.Time
 	explain    func(error) error // why there are none yet
 	outOfTouch atomic.Bool       // the last call to control failed
+	unfounded  atomic.Bool       // for that reason
 	doubted    chan struct{}     // a request waits for news
 	waiters    atomic.Int32
 	revoked    *wire.Revocations // all that any catalog has listed, since the next may be an old copy. Only hear uses it
@@ -63,7 +65,14 @@ func (k *keys) hear(asked time.Time, list *wire.AccessKeyList) {
 	close(k.current.Swap(ring).replaced)
 }
 
-func (k *keys) ready() error { return k.explain(k.current.Load().ready()) }
+func (k *keys) ready() error { return k.whyNotReady(k.current.Load()) }
+
+func (k *keys) whyNotReady(ring *keyring) error {
+	if ring.ready() != nil && k.unfounded.Load() {
+		return k.explain(errUnfounded)
+	}
+	return k.explain(ring.ready())
+}
 
 func (ring *keyring) ready() error {
 	if ring.byID == nil {
@@ -82,7 +91,7 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 	if key := ring.byID[id]; key != nil {
 		return key, nil
 	}
-	if err := k.explain(ring.ready()); errors.Is(err, client.ErrWrongSecrets) { // no wait will mend that
+	if err := k.whyNotReady(ring); errors.Is(err, client.ErrWrongSecrets) { // no wait will mend that
 		return nil, err
 	} else if err == nil && k.outOfTouch.Load() {
 		return nil, errKeysOld
@@ -105,7 +114,7 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 			ring = k.current.Load()
 		case <-timeout:
 			if ring = k.current.Load(); ring.byID[id] == nil {
-				return nil, cmp.Or(k.explain(ring.ready()), errKeysOld)
+				return nil, cmp.Or(k.whyNotReady(ring), errKeysOld)
 			}
 		}
 	}

@@ -2,6 +2,8 @@
 
 **Found by** an independent tester of old catalogs, at `c780d16c`.
 
+**It is fixed:** [an operator founds a cluster](../founding.md), once. The patches below are deleted, with the routers' witness, and their tests and scripts are replaced by those of that page. The rest is how it stood in 0.4.
+
 **Promises:** P104 and P13. [The escrow](../escrow.md#what-it-doesnt-reach) calls this a limit.
 
 **How it showed.** One zone, with two of six nodes and the only control process, came back with new disks. The other nodes reached control 6 s later. Meanwhile a router that had never stopped answered a good key with `UnrecognizedClientException`, and said that a live table didn't exist. Without the cut it didn't show, in one run.
@@ -67,9 +69,9 @@ Each of a router's calls could carry the origin, as its poll does. That has not 
 On real processes, in 2 runs of 2, and on the earlier build, 4 or 5 of 6 live tables were denied. One was created again, and a strong read then found nothing.
 
 **That part is narrowed for tables.** Meeting an earlier escrow now begins the roll call again, for the nodes that it names (`awaitEarlierNodes`). So no name is denied or given out until all but one of those have reported, or are declared lost, which is its cost. The test is `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported`.
-An independent tester of that fix found that tables are still denied if the first old node has missed the cluster's growth, since its list is short (`e2e/scripts/catalog/false_start_denies_tables_after_growth.py`, 4 runs of 4). And if its list is too long, [control waits](h190-roll-call-waits-for-removed-nodes.md).
+An independent tester of that fix found that tables are still denied if the first old node has missed the cluster's growth, since its list is short (`e2e/scripts/catalog/empty_catalog_denies_no_table_after_growth.py`, 4 runs of 4). And if its list is too long, [control waits](h190-roll-call-waits-for-removed-nodes.md).
 
 **Keys are still rejected** until a keeper reports, if the first old node is none. Beginning the whole catch-up again would end that, and has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](d212-restart-follows-a-stale-escrow.md) now make some.
 
-**Verdict, by an independent tester.** The proof holds for a table that is asked for under the first key while every other node is silent, and for no more. With one old node back, a live table was denied, created again and read as empty (`e2e/scripts/catalog/false_start_outlasts_one_old_node.py`).
+**Verdict, by an independent tester.** The proof holds for a table that is asked for under the first key while every other node is silent, and for no more. With one old node back, a live table was denied, created again and read as empty (`e2e/scripts/catalog/empty_catalog_hears_one_old_node.py`).
 It overlooks two partial fixes, neither tried. A later key is itself a witness if its ID carries a MAC of the escrow's origin, so it need not be rejected. And an optional flag for the least number of nodes could stay in control's command line, would break no script, and would part the two histories for those who set it.

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/flags"
+	"heatsink/internal/cli/process"
 )
 
 // zones is as many as a partition has replicas, so that each has one in every zone.
@@ -56,7 +58,7 @@ type Cluster struct {
 	members []*Member
 }
 
-// Start starts every member and waits until all are ready, or ctx ends.
+// Start starts every member, founds the cluster if it is new, and waits until all are ready, or ctx ends.
 // The cluster then runs until Stop or Kill; on Linux it also dies with the caller's process.
 func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
@@ -74,7 +76,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	if err = c.WaitReady(ctx); err == nil {
+	if err = c.foundAndWait(ctx); err == nil {
 		err = c.writeManifest()
 	}
 	if err != nil {
@@ -164,13 +166,37 @@ func environment() []string {
 	})
 }
 
-func (c *Cluster) commandLine(m *Member) []string {
+// controlFlag is the value of --control.
+func (c *Cluster) controlFlag() string {
 	var controls []string
 	for _, control := range withRole(c.members, Control) {
 		controls = append(controls, control.Address)
 	}
+	return strings.Join(controls, ",")
+}
+
+// foundAndWait is WaitReady, with "heatsink found" running beside it.
+//
+// It need not know whether the folder's cluster was founded, or was stopped before that. The command is told of every node,
+// so it founds only a cluster in which none has a past. It may well fail, as it does if the binary is of a release without it.
+func (c *Cluster) foundAndWait(ctx context.Context) error {
+	var said bytes.Buffer
+	cmd := exec.Command(c.cfg.Binary, "found", "--secrets", c.Secrets(), "--control", c.controlFlag(), "--nodes", strconv.Itoa(len(c.Members(Node))))
+	cmd.Env, cmd.Stdout, cmd.Stderr = environment(), &said, &said
+	founding, err := process.Start(cmd, c.cfg.CPUs)
+	if err != nil {
+		return err
+	}
+	err = c.WaitReady(ctx)
+	if founding.Kill(); err != nil && said.Len() > 0 {
+		return fmt.Errorf("%w\nheatsink found said: %s", err, bytes.TrimSpace(said.Bytes()))
+	}
+	return err
+}
+
+func (c *Cluster) commandLine(m *Member) []string {
 	argv := []string{c.cfg.Binary, string(m.Role), "--secrets", c.Secrets(), "--listen", m.Listen,
-		"--metrics", m.Metrics, "--control", strings.Join(controls, ",")}
+		"--metrics", m.Metrics, "--control", c.controlFlag()}
 	if m.Address != m.Listen {
 		argv = append(argv, "--advertise", m.Address)
 	}

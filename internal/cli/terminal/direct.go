@@ -41,15 +41,19 @@ type Direct struct {
 	config *tls.Config
 }
 
-func (d *Direct) load() error {
-	keys, err := secrets.Load(d.Secrets, secrets.Operator)
+func (d *Direct) load() (err error) {
+	d.config, err = operatorTLS(d.Secrets)
+	return err
+}
+
+func operatorTLS(dir string) (*tls.Config, error) {
+	keys, err := secrets.Load(dir, secrets.Operator)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s lacks the operator's certificate. Run this where the whole folder that \"heatsink init\" wrote is kept, and name that as --secrets", d.Secrets)
+		return nil, fmt.Errorf("%s lacks the operator's certificate. Run this where the whole folder that \"heatsink init\" wrote is kept, and name that as --secrets", dir)
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	d.config = keys.TLS(secrets.Control, secrets.Node)
-	return nil
+	return keys.TLS(secrets.Control, secrets.Node), nil
 }
 
 // callDirect makes one call, which is a method of wire.OperatorClient.

@@ -1,4 +1,4 @@
-// Package terminal holds the operator's commands. All but those of direct.go make a few signed calls to a
+// Package terminal holds the operator's commands. All but those of direct.go and found.go make a few signed calls to a
 // router, and print the answer as a table or as JSON.
 package terminal
 

@@ -42,6 +42,7 @@ func TestNoTableIsRestoredFromABackupThatWasDeletedAsTheRestoreBegan(t *testing.
 	for i := range uint64(3) {
 		c.Report(now, &wire.NodeReport{Node: &wire.Identity{Address: fmt.Sprint("node", i), Store: i + 1, Boot: i + 1}, Full: true})
 	}
+	check(controller.Found(c, now, &wire.Origin{Id: []byte("found")}, 3))
 
 	var m *Manager
 	var deletion error

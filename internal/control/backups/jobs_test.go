@@ -43,6 +43,7 @@ func (a *slowAgent) Load(ctx context.Context, r *wire.LoadRequest, _ ...grpc.Cal
 
 // A cluster is a catalog and a store of backups, which outlast its managers. Its nodes do at once whatever control orders.
 type cluster struct {
+	deposits map[string]*wire.Deposits // by node
 	*testing.T
 	store   *Store
 	agent   slowAgent
@@ -54,7 +55,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{T: t, catalog: map[string][]byte{}, level: level.Newest}
+	c := &cluster{deposits: map[string]*wire.Deposits{}, T: t, catalog: map[string][]byte{}, level: level.Newest}
 	c.agents = &c.agent
 	var err error
 	c.store, err = OpenStore(t.Context(), "file://"+t.TempDir())
@@ -114,8 +115,10 @@ func (c *cluster) term(f func(*Manager)) {
 		if ctx.Err() != nil {
 			return errors.New("deposed")
 		}
-		c.hearNodes(s)
-		c.commit(s)
+		for range 2 { // a table's partitions count only once the escrow has its plan
+			c.hearNodes(s)
+			c.commit(s)
+		}
 		defer c.commit(s)
 		return f(s, time.Minute+time.Duration(c.waited.Load()))
 	}, func(string) (wire.BackupAgentClient, error) { return c.agents, nil })
@@ -129,6 +132,7 @@ func (c *cluster) term(f func(*Manager)) {
 func (c *cluster) hearNodes(s *controller.Controller) {
 	for i := range uint64(3) {
 		report := &wire.NodeReport{Node: &wire.Identity{Address: fmt.Sprint("node", i), Store: i + 1, Boot: i + 1}, Full: true}
+		report.Deposits = c.deposits[report.Node.Address]
 		for key, value := range c.catalog {
 			desc := new(wire.Descriptor)
 			if strings.HasPrefix(key, "partition/") && desc.UnmarshalVT(value) == nil && desc.Members[0].Address == report.Node.Address {
@@ -138,10 +142,25 @@ func (c *cluster) hearNodes(s *controller.Controller) {
 		}
 		s.Report(time.Minute, report)
 	}
+	if len(c.catalog) == 0 {
+		c.check(controller.Found(s, time.Minute, c.origin(), 3))
+	}
 }
 
+// commit also has the nodes keep the escrow.
 func (c *cluster) commit(s *controller.Controller) {
-	maps.Copy(c.catalog, s.Flush(time.Minute).Records)
+	for kept := true; kept; {
+		out := s.Flush(time.Minute)
+		maps.Copy(c.catalog, out.Records)
+		kept = false
+		for _, command := range out.Commands {
+			if more := command.Op.GetKeepDeposits(); more != nil {
+				c.deposits[command.Address], _ = c.deposits[command.Address].With(more)
+				s.Answer(time.Minute, command, &wire.AdminResult{Status: wire.AdminResult_OK})
+				kept = true
+			}
+		}
+	}
 	maps.DeleteFunc(c.catalog, func(_ string, value []byte) bool { return value == nil })
 }
 

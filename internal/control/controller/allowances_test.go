@@ -21,12 +21,7 @@ func (w *world) tag(by, table string, tags map[string]string) (bytes int, err er
 	_, err = Once(w.Controller, w.clock, origin, func() (*wire.Table, error) {
 		return w.UpdateTable(w.clock, &wire.TableUpdate{Name: table, SetTags: tags})
 	}, nil)
-	records := w.Flush(w.clock).Records
-	if size := len(records[escrowKey]); size > maxEscrowRecord {
-		w.t.Fatalf("the escrow's record has %d bytes", size)
-	}
-	delete(records, escrowKey)
-	for _, value := range records {
+	for _, value := range w.Flush(w.clock).Records {
 		bytes += len(value)
 	}
 	return bytes, err
@@ -46,14 +41,19 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 
 	const seconds, callsASecond = 5, 1000
 	const refusalBytes = 200 // its date, which is charged too
+	const escrowBytes = 200  // which refusals rewrite only at a review
 	total, last := 0, ""
 	for i := range seconds * callsASecond {
 		w.clock += time.Second / callsASecond
+		most := refusalBytes
+		if w.clock >= w.nextReview {
+			most += escrowBytes
+		}
 		bytes, err := w.tag("guest", "large", map[string]string{"n": fmt.Sprint(i)})
 		total += bytes
 		if err == nil {
 			last = fmt.Sprint(i)
-		} else if status.Code(err) != codes.ResourceExhausted || bytes > refusalBytes || w.tables.byName["large"].Table.Tags["n"] != last {
+		} else if status.Code(err) != codes.ResourceExhausted || bytes > most || w.tables.byName["large"].Table.Tags["n"] != last {
 			t.Fatalf("call %d wrote %d bytes, and was answered: %v", i, bytes, err)
 		}
 	}

@@ -32,12 +32,13 @@ func (s *Controller) NodeAddresses(known uint64) (addresses []string, digest uin
 }
 
 // NodeListFor returns the list of all nodes, with the reporter's cell, if it has another. It must first have told its own, which may be longer.
+// There is none before the cluster is founded, since a list shows that its node has a past.
 func (s *Controller) NodeListFor(report *wire.NodeReport) *wire.NodeList {
 	n, known := s.nodes.byAddress[report.Node.Address], report.NodesDigest
 	if !n.record.Membership.EqualVT(report.Membership) {
 		known = 0
 	}
-	if addresses, digest := s.NodeAddresses(known); addresses != nil && n.synced {
+	if addresses, digest := s.NodeAddresses(known); addresses != nil && n.synced && s.Escrow.past == founded {
 		return &wire.NodeList{Addresses: addresses, Digest: digest, Membership: n.record.Membership}
 	}
 	return nil
@@ -204,6 +205,9 @@ func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
 		if n.waiting != "" && n.up(now) && len(c.Waiting) < maxWaiting {
 			c.Waiting = append(c.Waiting, n.waiting)
 		}
+	}
+	if foreign := s.Escrow.strangers.foreign(); len(foreign) > 0 {
+		c.Waiting = append(c.Waiting, "control turns away "+someOf(foreign)+`: they belong to another cluster with the same secrets, so "heatsink found" has been run twice. See docs/runbooks/old-catalog.md`)
 	}
 	c.Announcements = s.preparations.announcements()
 	return c

@@ -38,8 +38,8 @@ type Config struct {
 	CellSize int          // zero for placement.CellSize; only tests have another
 	Controls []string     // the addresses of all control processes
 	Date     func() int64 // milliseconds since 1970, for the history and for the dates of signatures; nil stops that clock
-	// EscrowKey encrypts what control leaves with the nodes. With nil it leaves nothing, as in simulations whose catalog never goes back.
-	EscrowKey *[32]byte
+	// EscrowKey encrypts what control leaves with the nodes.
+	EscrowKey [32]byte
 	// OwnerPlans has Flush return each [Plan] unmade, for an owner that answers routers meanwhile.
 	OwnerPlans bool
 }
@@ -136,7 +136,7 @@ func newController(cfg Config) *Controller {
 	s.BackupCuts = &BackupCuts{keepers: map[*partition]bool{}, numbers: cuts, backups: s.Backups, sets: s.BackupSets, tables: s.tables, out: s.out}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
 	s.Escrow = &Escrow{
-		record: newEscrowRecord(), held: map[*node]*holding{}, founding: cfg.Founding, cipher: escrowCipher(cfg.EscrowKey),
+		record: newEscrowRecord(), held: map[*node]*holding{}, strangers: strangers{}, founding: cfg.Founding, cipher: escrowCipher(cfg.EscrowKey),
 		nodes: s.nodes, roll: s.roll, levels: s.Levels, out: s.out, log: cfg.Log, advanced: s.lifecycle.retrySoon,
 	}
 	s.lifecycle.escrow = s.Escrow

@@ -156,12 +156,13 @@ func TestALateCopyOfACallThatMetAKeysLimitHasNoEffect(t *testing.T) {
 
 func TestALateCopyOfACallThatFoundNoRoomHasNoEffect(t *testing.T) {
 	w := newWorld(t, 3)
+	before := len(w.decisions.byName)
 	w.decisions.held["key"], w.decisions.total = decisionBytes, decisionBytes
 	for i := range 100 {
 		w.wantAttempt("with no room", signedAt(fmt.Sprint(i), 0), false, codes.ResourceExhausted)
 	}
-	if len(w.decisions.byName) != 1 {
-		t.Errorf("the refusals have left %d decisions", len(w.decisions.byName))
+	if len(w.decisions.byName) != before+1 {
+		t.Errorf("the refusals have left %d decisions", len(w.decisions.byName)-before)
 	}
 	w.failOver() // which finds room
 	w.wantAttempt("a copy", signedAt("99", 0), false, codes.ResourceExhausted)

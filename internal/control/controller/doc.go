@@ -36,7 +36,7 @@
 //   - Backups: the backups that are being written, deleted or restored, and how far each has got.
 //   - BackupCuts: the partitions that keep old rows for a backup, until none needs them.
 //   - rollCall: which nodes have yet to say what they hold since the catalog was founded, perhaps on an old copy.
-//   - escrow: the nodes, keys and latest calls, which a few nodes keep for a catalog that goes back. Its contents come from the other parts.
+//   - escrow: the nodes, keys and latest calls, which a few nodes keep for a catalog that goes back. Its contents come from the other parts. It also knows whether the cluster has been founded (recovery_found.go).
 //   - cellSet: which cell each node is in.
 //   - catchUp: the tables whose partitions may have logged a later record than the catalog's.
 //   - strays: the tables that nodes hold and the catalog has missed, until they have been adopted.

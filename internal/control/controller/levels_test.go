@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -90,6 +92,7 @@ func TestANewClusterHasItsLevelByItsFirstTable(t *testing.T) {
 	}
 	w.failOver()
 	w.run(silence)
+	wantCode(t, "founding", w.found(0), codes.OK)
 	for _, h := range w.hosts { // between two of the controller's reviews
 		w.Report(w.clock, &wire.NodeReport{Node: h.id, Levels: levels(0, level.Newest)})
 	}

@@ -31,7 +31,7 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 	}
 	if report.Full {
 		s.Keys.Revocations.hear(n, report.Revocations)
-		s.Escrow.hear(now, n, report.Deposits)
+		s.Escrow.hear(now, n, report)
 		s.roll.hearOfOthers(now, n, report.Nodes)
 		s.strays.hearOfDropped(now, n, report.LastDropped)
 		s.strays.hear(n, s.reconcile(now, report))

@@ -60,8 +60,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 			}
 		}
 	}
-	presumedNew := s.Escrow.record.PresumedNewFounding
-	s.Escrow.beganEmpty = s.Keys.record == nil || presumedNew != 0 && (presumedNew == cfg.Founding || s.Escrow.record.CaughtUpFounding == 0)
+	s.Escrow.past = pastOf(records, s.Escrow.record)
 	if s.Keys.record == nil { // the escrow saves it
 		s.Keys.record = &wire.Keyring{Keys: []*wire.AccessKey{cfg.FirstKey}, Changed: 1}
 	}
@@ -69,7 +68,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.tickHistory(0)
 	s.tables.loaded()
 	s.changes.loaded(s.Keys.record.Changed)
-	s.Escrow.caughtUp = s.Escrow.record.CaughtUpFounding == cfg.Founding
+	s.Escrow.caughtUp = s.Escrow.past == founded && s.Escrow.record.CaughtUpFounding == cfg.Founding
 	if !s.Escrow.caughtUp { // so no table has been backed up since the founding
 		s.BackupSets.failUnfinished()
 	}

@@ -170,7 +170,7 @@ func (c *catchUp) heard(p *partition) bool {
 func (c *catchUp) majorityReported(p *partition) bool {
 	q, voters, reported := c.behind[p.table], 0, 0
 	for _, m := range p.route.Desc.Members {
-		if n := c.nodes.byAddress[m.Address]; m.Votes() && (q.listed[m.Address] && c.escrow.inUse() && c.onePartitionVouches(p.table) || q.asked[m.Address]) && n.identity().GetStore() == m.Store {
+		if n := c.nodes.byAddress[m.Address]; m.Votes() && (q.listed[m.Address] && c.onePartitionVouches(p.table) || q.asked[m.Address]) && n.identity().GetStore() == m.Store {
 			reported++
 		}
 		if m.Votes() {

@@ -16,6 +16,9 @@ import (
 // goBack founds the catalog anew on a copy. No node has reported to it yet.
 func (w *world) goBack(copy map[string][]byte) {
 	w.catalog = maps.Clone(copy)
+	if w.of03 {
+		w.forgetEscrow()
+	}
 	w.cfg.Founding++
 	w.failOver()
 }
@@ -277,18 +280,22 @@ func TestADeletionThatWasOnItsWayIsFinished(t *testing.T) {
 		"an update":  func(w *world) (*wire.Table, error) { return w.UpdateTable(w.clock, budgets(400)) },
 		"a deletion": func(w *world) (*wire.Table, error) { return w.DeleteTable(w.clock, w.call(), "players") },
 	} {
-		w := newWorldWithoutEscrow(t, 3)
-		w.activeTable("players", 500)
-		var late Command
-		w.losing(func() {
-			w.must(w.DeleteTable(w.clock, w.call(), "players"))
-			late = w.commit()[0]
+		withAndWithoutEscrow(t, 3, func(w *world) {
+			w.activeTable("players", 500)
+			var late Command
+			w.losing(func() {
+				w.must(w.DeleteTable(w.clock, w.call(), "players"))
+				w.round() // for the escrow
+				commands := w.commit()
+				late = commands[slices.IndexFunc(commands, func(c Command) bool { return c.Op.GetConfigure().GetDeleted() })]
+			})
+			_, err := change(w)
+			wantCode(w.t, name, err, map[bool]codes.Code{false: codes.NotFound}[w.of03]) // the escrow has finished the deletion
+			w.perform(w.host(late.Address), late.Op)
+			w.run(5 * time.Second)
+			_, err = w.DescribeTable("players")
+			wantCode(w.t, "after "+name, err, codes.NotFound)
 		})
-		w.must(change(w))
-		w.perform(w.host(late.Address), late.Op)
-		w.run(5 * time.Second)
-		_, err := w.DescribeTable("players")
-		wantCode(t, "after "+name, err, codes.NotFound)
 	}
 }
 
@@ -412,8 +419,7 @@ func TestAFalseReportEndsNoRestore(t *testing.T) {
 }
 
 // loseAMove has the catalog miss a change of settings, and the move of a table's only partition to three other nodes.
-func loseAMove(t *testing.T, oldNodesStay bool) *world {
-	w := newWorldWithoutEscrow(t, 6)
+func (w *world) loseAMove(oldNodesStay bool) {
 	w.activeTable("players", 1)
 	g := w.groups[0]
 	w.losing(func() {
@@ -432,7 +438,11 @@ func loseAMove(t *testing.T, oldNodesStay bool) *world {
 		}
 		w.forgetful = true
 	})
-	return w
+	if !oldNodesStay && !w.of03 { // they are half of the keepers
+		w.wantWaiting("trust-disks")
+		w.Escrow.Trust()
+		w.run(5 * time.Second)
+	}
 }
 
 func (w *world) wantPartitionFound() {
@@ -441,11 +451,11 @@ func (w *world) wantPartitionFound() {
 }
 
 func TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes(t *testing.T) {
-	loseAMove(t, true).wantPartitionFound()
+	withAndWithoutEscrow(t, 6, func(w *world) { w.loseAMove(true); w.wantPartitionFound() })
 }
 
 func TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone(t *testing.T) {
-	loseAMove(t, false).wantPartitionFound()
+	withAndWithoutEscrow(t, 6, func(w *world) { w.loseAMove(false); w.wantPartitionFound() })
 }
 
 // A follower may have missed the change that the catalog has, and so may a leader that has been deposed.
@@ -545,21 +555,24 @@ func TestARebuildOfAFalseMapLetsTheCatalogCatchUp(t *testing.T) {
 }
 
 func TestATableThatWasGoneIsNeverDescribedAgain(t *testing.T) {
-	w := newWorldWithoutEscrow(t, 3)
-	w.missing(func() {
-		w.activeTable("players", 1)
-		w.deliver = func(c Command) bool { return c.Op.GetDropTable() == nil }
-		w.must(w.DeleteTable(w.clock, w.call(), "players"))
-		w.run(time.Second)
+	withAndWithoutEscrow(t, 3, func(w *world) {
+		w.missing(func() {
+			w.activeTable("players", 1)
+			w.deliver = func(c Command) bool { return c.Op.GetDropTable() == nil }
+			w.must(w.DeleteTable(w.clock, w.call(), "players"))
+			w.run(time.Second)
+			_, err := w.DescribeTable("players")
+			wantCode(w.t, "after its deletion", err, codes.NotFound)
+		})
+		w.deliver = func(c Command) bool { _, lists := c.Op.Kind.(*wire.AdminOp_ListWrites); return !lists } // so that it can't end again
+		w.run(5 * time.Second)
 		_, err := w.DescribeTable("players")
-		wantCode(t, "after its deletion", err, codes.NotFound)
+		if w.of03 || status.Code(err) != codes.NotFound { // the escrow can say so at once
+			wantCode(w.t, "while its deletion is repeated", err, codes.Unavailable)
+		}
+		w.deliver = nil
+		w.run(5 * time.Second)
+		_, err = w.DescribeTable("players")
+		wantCode(w.t, "in the end", err, codes.NotFound)
 	})
-	w.deliver = func(c Command) bool { _, lists := c.Op.Kind.(*wire.AdminOp_ListWrites); return !lists } // so that it can't end again
-	w.run(5 * time.Second)
-	_, err := w.DescribeTable("players")
-	wantCode(t, "while its deletion is repeated", err, codes.Unavailable)
-	w.deliver = nil
-	w.run(5 * time.Second)
-	_, err = w.DescribeTable("players")
-	wantCode(t, "in the end", err, codes.NotFound)
 }

@@ -37,14 +37,15 @@ type Escrow struct {
 	unsent   bool                       // some node may lack them
 	unaware  int                        // nodes that are being told for the first time that there are keepers
 
-	caughtUp   bool
-	trusted    bool // an operator has said not to wait for nodes that are down
-	beganEmpty bool // and no node has shown since that the cluster has a past
-	witness    routerWitness
-	shown      map[uint64][escrowParts]*opened // by origin: the latest that nodes hold, until it has caught up
+	caughtUp  bool
+	trusted   bool // an operator has said not to wait for nodes that are down
+	past      clusterPast
+	strangers strangers
+	shown     map[uint64][escrowParts]*opened // by origin: the latest that nodes hold, until it has caught up
+	explained string                          // why it hasn't, as last logged
 
 	founding uint64
-	cipher   cipher.AEAD // nil leaves nothing with the nodes
+	cipher   cipher.AEAD
 	contents escrowContents
 	nodes    *nodeSet
 	roll     *rollCall
@@ -58,6 +59,7 @@ type Escrow struct {
 type holding struct {
 	versions        [escrowParts]uint64
 	illegible       bool // it has shown something that control can't decrypt
+	foreign         bool // or another escrow's deposits
 	sending, failed bool
 }
 
@@ -72,10 +74,7 @@ func newEscrowRecord() *wire.EscrowRecord {
 	return record
 }
 
-func escrowCipher(key *[32]byte) cipher.AEAD {
-	if key == nil {
-		return nil
-	}
+func escrowCipher(key [32]byte) cipher.AEAD {
 	block, _ := aes.NewCipher(key[:])              // the length is right
 	aead, _ := cipher.NewGCMWithRandomNonce(block) // and the block is AES's
 	return aead
@@ -86,25 +85,24 @@ func labelOf(d *wire.Deposit) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(d.Part)}, d.Origin), d.Version)
 }
 
-func (e *Escrow) inUse() bool { return e.cipher != nil }
-
 func (e *Escrow) save() { e.out.put(escrowKey, e.record) }
 
 func (e *Escrow) review(now time.Duration) {
 	e.nodes.finishRemovals(now)
+	e.strangers.review(now)
+	e.explainWait(now)
 	e.outdated, e.unsent = true, true
 	maps.DeleteFunc(e.held, func(n *node, _ *holding) bool { return e.nodes.byAddress[n.identity().Address] != n })
 }
 
 func (e *Escrow) flush(now time.Duration) {
-	if !e.caughtUp || !e.inUse() {
+	if !e.caughtUp {
 		return
 	}
 	if e.outdated || e.next != nil {
 		if e.record.Origin == 0 {
 			e.contents.orderPending()
 		}
-		e.takeOver()
 		e.changeKeepers()
 		for part := range wire.Deposit_Part(escrowParts) {
 			e.renew(part)
@@ -223,11 +221,8 @@ func (e *Escrow) receipt() (check func() error) {
 	}
 	r := e.next
 	return func() error {
-		if !e.inUse() {
-			return nil
-		}
 		anyLeft := e.nodes.countKeepers(e.record.Keepers.Present, func(*node) bool { return true }).yes > 0
-		// An empty catalog takes a few nodes that know of no keepers for a new cluster.
+		// Nodes that know of no keepers can't tell an empty catalog whom to wait for.
 		if *r == (round{}) || !anyLeft || e.unaware > 1 || len(e.lacking(*r)) > 0 {
 			return status.Error(codes.Unavailable, "the call has been decided, but too few nodes have recorded that for it to outlast the catalog")
 		}
@@ -243,7 +238,7 @@ func (e *Escrow) TakeReceipt() (check func() error) {
 
 // waiting tells an operator which nodes hold changes up, if any do.
 func (e *Escrow) waiting(now time.Duration) []string {
-	if err := e.CheckCaughtUp(); err != nil && len(e.nodes.byAddress) > 0 {
+	if err := e.CheckCaughtUp(); err != nil && (len(e.nodes.byAddress) > 0 || e.past == noPast) {
 		return []string{"control makes no change, and gives routers no keys: " + status.Convert(err).Message()}
 	}
 	for _, keepers := range [][]*wire.Identity{e.record.Keepers.Present, e.record.Keepers.Former} {

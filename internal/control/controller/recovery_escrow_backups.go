@@ -33,17 +33,3 @@ func (c escrowContents) takeBackups(d *wire.CallsDeposit) {
 	})
 	c.sets.failUnfinished()
 }
-
-// addBackups carries on what another escrow's catalog was making. It deletes nothing, and replaces none of this catalog's work.
-func (c escrowContents) addBackups(d *wire.CallsDeposit) {
-	set := d.Set.GetCurrent()
-	takesSet := set != nil && set.Status == wire.BackupSet_CREATING && c.sets.record.Current == nil
-	d.Jobs = slices.DeleteFunc(d.Jobs, func(encoded []byte) bool {
-		job := new(wire.BackupJob)
-		return job.UnmarshalVT(encoded) != nil || c.backups.jobs[job.Id] != nil || job.Stage == wire.BackupJob_DELETING || job.By == setsKey && !takesSet
-	})
-	if !takesSet {
-		d.Set = c.sets.record
-	}
-	c.takeBackups(d)
-}

@@ -18,45 +18,51 @@ type opened struct {
 	part            wire.Deposit_Part
 	origin, version uint64
 	plain           []byte
-	leftOver        bool // another escrow has since written to its node, and so has seen it
+}
+
+// open decrypts a node's deposits, and reports whether it could read them all.
+func (e *Escrow) open(theirs *wire.Deposits) (parts [escrowParts]*opened, legible bool) {
+	legible = true
+	for _, d := range theirs.GetParts() {
+		if plain, err := e.cipher.Open(nil, nil, d.Sealed, labelOf(d)); err != nil || uint(d.Part) >= uint(escrowParts) {
+			legible = false
+		} else {
+			parts[d.Part] = &opened{part: d.Part, origin: d.Origin, version: d.Version, plain: plain}
+		}
+	}
+	return parts, legible
 }
 
 // hear takes the deposits in a full report.
-func (e *Escrow) hear(now time.Duration, n *node, theirs *wire.Deposits) {
-	h := new(holding)
-	e.held[n], e.unsent = h, true
-	var parts [escrowParts]*opened
-	for _, d := range theirs.GetParts() {
-		plain, err := e.cipher.Open(nil, nil, d.Sealed, labelOf(d))
-		if err != nil || uint(d.Part) >= uint(escrowParts) {
-			h.illegible = true
-			e.log.Error("can't decrypt what a node keeps for the catalog; do all control processes have the same cluster.json?", "node", n.identity().Address)
-			continue
-		}
-		h.versions[d.Part], parts[d.Part] = d.Version, &opened{part: d.Part, origin: d.Origin, version: d.Version, plain: plain}
+//
+// They are foreign only if the catalog already counted that store as its own. Release 0.4 left such nodes, as it joined escrows.
+func (e *Escrow) hear(now time.Duration, n *node, report *wire.NodeReport) {
+	parts, legible := e.open(report.Deposits)
+	if !legible {
+		e.log.Error("can't decrypt what a node keeps for the catalog; do all control processes have the same cluster.json?", "node", n.identity().Address)
 	}
+	if nodes := parts[wire.Deposit_NODES]; nodes != nil && e.record.Origin == 0 && !e.caughtUp {
+		e.record.Origin = nodes.origin
+		e.setPast(founded)
+	} else if showsPast(report) {
+		e.setPast(unprovenPast)
+	}
+	h := &holding{illegible: !legible, foreign: e.isForeign(parts)}
+	e.held[n], e.unsent = h, true
 	for _, o := range parts {
 		if o == nil {
 			continue
 		}
-		nodes := parts[wire.Deposit_NODES]
-		o.leftOver = nodes != nil && nodes.origin != o.origin
-		if !e.caughtUp {
+		if h.versions[o.part] = o.version; !e.caughtUp {
 			e.collect(now, o)
-		} else if e.missed(o) || e.standingOf(o) != unacknowledged {
+		} else if e.missed(o) || h.foreign {
 			e.take(now, o)
 		}
 	}
 }
 
-// collect keeps the latest version of each part for the catch-up. The escrow with the earliest origin is the cluster's.
-// Any other knew too little of that one to take it over, so it must not replace it, whatever its versions.
+// collect keeps the latest version of each part for the catch-up.
 func (e *Escrow) collect(now time.Duration, o *opened) {
-	if e.record.Origin == 0 || o.origin < e.record.Origin && !o.leftOver {
-		e.record = newEscrowRecord()
-		e.record.Origin = o.origin
-		e.knowsOfPast()
-	}
 	if e.shown == nil {
 		e.shown = map[uint64][escrowParts]*opened{}
 	}
@@ -69,18 +75,6 @@ func (e *Escrow) collect(now time.Duration, o *opened) {
 	if o.origin == e.record.Origin {
 		e.followKeepers(now, o)
 	}
-}
-
-func (e *Escrow) standingOf(o *opened) standing {
-	switch {
-	case !e.caughtUp:
-		return authoritative
-	case o.origin == e.record.Origin || o.leftOver:
-		return unacknowledged
-	case o.origin < e.record.Origin:
-		return ofEarlierEscrow
-	}
-	return ofLaterEscrow
 }
 
 // missed reports whether another copy of the catalog issued the deposit.
@@ -107,26 +101,27 @@ func (e *Escrow) followKeepers(now time.Duration, o *opened) {
 func (e *Escrow) take(now time.Duration, o *opened) {
 	p := e.record.Parts[o.part]
 	if digest := sha256.Sum256(o.plain); !bytes.Equal(digest[:], p.Digest) {
-		e.contents.take(now, o, e.standingOf(o))
+		e.contents.take(now, o, e.caughtUp)
 		if o.part == wire.Deposit_CALLS {
 			e.record.MissedFounding = e.founding
 		}
-	}
-	if o.part == wire.Deposit_NODES && e.standingOf(o) == ofEarlierEscrow {
-		e.meet(o)
 	}
 	p.Version, p.Inherited, p.Digest, e.outdated = max(p.Version, o.version), max(p.Inherited, o.version), nil, true
 	e.save()
 }
 
-func (e *Escrow) hasShown(n *node) bool { return e.held[n] != nil && !e.held[n].illegible }
+func (e *Escrow) hasShown(n *node) bool {
+	h := e.held[n]
+	return h != nil && !h.illegible && !h.foreign
+}
 
-// unheard returns the keepers that may hold a change of which no other has told, and whether it has had to do without some whose disks are gone.
+// unheard returns the keepers that may hold a change of which no other has told, and whether it has had to do without some that an operator has given up.
+// One that has come back empty is among them: its disk may have named later keepers, or been the last to hold a change.
 func (e *Escrow) unheard() (addresses []string, short bool) {
 	for _, keepers := range [][]*wire.Identity{e.record.Keepers.Present, e.record.Keepers.Former} {
 		c := e.nodes.countKeepers(keepers, e.hasShown)
 		if len(keepers) > 0 && c.yes < readQuorum(len(keepers)) {
-			addresses, short = append(addresses, c.no...), true
+			addresses, short = slices.Concat(addresses, c.no, c.emptied), true
 		}
 	}
 	return addresses, short
@@ -136,11 +131,13 @@ func (e *Escrow) unheard() (addresses []string, short bool) {
 func (e *Escrow) heardEnough(now time.Duration) bool {
 	waited := now >= silence
 	switch unheard, short := e.unheard(); {
+	case e.past == noPast:
+		return false
 	case e.trusted && waited:
 		return true
-	case e.routerKnowsBetter(now) || e.tooFewToBeNew():
+	case e.past == unprovenPast:
 		return false
-	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level 4, in which all nodes are told of revocations
+	case len(e.record.Keepers.Present) == 0: // a catalog of a release before 0.4, which told all nodes of revocations
 		return !e.lacksKey() && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
 	default:
 		return len(unheard) == 0 && (waited || !short && !e.roll.forgetful && e.nodes.warm(now))
@@ -178,16 +175,11 @@ func (e *Escrow) catchUp(now time.Duration) {
 			}
 		}
 	}
-	if e.beganEmpty {
-		e.presumeNew()
-	}
+	e.setPast(founded)
 	// A founding's number leans on a clock, so it alone might not outrank what the nodes hold.
 	epoch := e.founding
 	for _, p := range e.record.Parts {
 		p.Inherited, epoch = p.Version, max(epoch, p.Version>>versionShift+1)
-	}
-	for _, d := range e.deposits { // of a false start that has been undone. No version may stand for two contents
-		epoch = max(epoch, d.GetVersion()>>versionShift+1)
 	}
 	e.record.CaughtUpFounding, e.record.FirstVersion = e.founding, epoch<<versionShift
 	e.outdated, e.shown = true, nil
@@ -206,17 +198,28 @@ func (e *Escrow) CheckCaughtUp() error {
 	if e.lacksKey() {
 		return status.Error(codes.Unavailable, "control can't decrypt what the nodes keep for its catalog. Restart it with its latest secrets, or if they are lost, run heatsink trust-disks")
 	}
-	if e.tooFewToBeNew() {
-		return status.Error(codes.Unavailable, "the catalog is empty, and fewer than three nodes have reported. A new cluster needs three. If this one isn't new, bring back its other nodes")
+	switch e.past {
+	case noPast:
+		return errUnfounded
+	case unprovenPast:
+		return errUnproven
 	}
 	whom := "half of the nodes"
-	if e.beganEmpty && e.witness.otherNodes {
-		whom = "the nodes that a running router knows"
-	}
 	if unheard, _ := e.unheard(); len(unheard) > 0 {
 		whom = "more of the nodes " + someOf(unheard)
 	}
-	return status.Errorf(codes.Unavailable, "the catalog may be an old copy, and control has yet to hear from %s what it has missed. If they won't return, run heatsink trust-disks", whom)
+	return status.Errorf(codes.Unavailable, "the catalog may be an old copy, and control has yet to hear from %s what it has missed. If they won't return, or have lost their disks, run heatsink trust-disks", whom)
+}
+
+// explainWait logs each new reason for a catch-up that outlasts the nodes' first reports, and at once that the cluster is yet to be founded.
+func (e *Escrow) explainWait(now time.Duration) {
+	if e.caughtUp || e.past != noPast && now < silence {
+		return
+	}
+	if why := status.Convert(e.CheckCaughtUp()).Message(); why != e.explained {
+		e.explained = why
+		e.log.Warn("control is waiting", "because", why)
+	}
 }
 
 // Trust takes an operator's word that the nodes which are down know of no later catalog. Those that are up are still heard.
@@ -224,11 +227,11 @@ func (e *Escrow) Trust() { e.trusted = true }
 
 // callRoll follows whatever nodes have said of themselves.
 func (e *Escrow) callRoll(now time.Duration) {
-	if e.roll.forgetful {
-		e.knowsOfPast()
-	}
 	e.roll.count(now, e.caughtUp)
 	if !e.caughtUp && e.heardEnough(now) {
+		if len(e.record.Keepers.Present) == 0 { // no escrow shows that it has missed nothing
+			e.record.MissedFounding = e.founding
+		}
 		e.catchUp(now)
 		e.roll.count(now, true) // the escrow may have named more nodes
 	}

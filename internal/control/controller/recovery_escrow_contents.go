@@ -36,13 +36,6 @@ type escrowContents struct {
 	log       *slog.Logger
 }
 
-// noteOrdered follows a client's change, which the escrow holds until a partition has logged it.
-func (e *Escrow) noteOrdered(t *table) {
-	if e.inUse() {
-		t.markOrdered()
-	}
-}
-
 // orderPending takes into a new escrow the changes that were acknowledged below level 4, and are still under way.
 func (c escrowContents) orderPending() {
 	for _, t := range inOrder(maps.Keys(c.lifecycle.unsettled)) {
@@ -53,6 +46,7 @@ func (c escrowContents) orderPending() {
 	}
 }
 
+// markOrdered follows a client's change, which the escrow holds until a partition has logged it.
 func (t *table) markOrdered() {
 	t.OrderedVersion, t.planReceipt = t.Settings.Version, nil
 	if !t.described() { // only its next settings will have the change
@@ -153,32 +147,20 @@ func (c escrowContents) pendingTables() (all []*wire.PendingTable) {
 	return all
 }
 
-// A standing says how much of a deposit the catalog may take.
-type standing int
-
-const (
-	// authoritative is the latest at a catch-up, and replaces what the catalog has.
-	authoritative standing = iota
-	// unacknowledged has turned up once the catalog has gone on, so nobody was told of it, unless the catch-up was cut short.
-	// It only adds keys and bars copies of calls. To delete a table that its owner has seen alive since would lose data.
-	unacknowledged
-	// ofLaterEscrow was acknowledged after a false start. It also adds the backups that were being made.
-	ofLaterEscrow
-	// ofEarlierEscrow was acknowledged before this catalog's false start. It adds those, and its nodes.
-	ofEarlierEscrow
-)
-
-// take puts back a part that the catalog has missed.
-func (c escrowContents) take(now time.Duration, o *opened, s standing) {
+// take puts back a part that the catalog has missed. The latest at a catch-up replaces what the catalog has.
+//
+// A late one has turned up once the catalog has gone on, so nobody was told of it, unless the catch-up was cut short.
+// It only adds keys and bars copies of calls. To delete a table that its owner has seen alive since would lose data.
+func (c escrowContents) take(now time.Duration, o *opened, late bool) {
 	nodes, keys, calls := new(wire.NodesDeposit), new(wire.KeysDeposit), new(wire.CallsDeposit)
 	switch {
-	case o.part == wire.Deposit_NODES && (s == authoritative || s == ofEarlierEscrow) && nodes.UnmarshalVT(o.plain) == nil:
-		c.takeNodes(now, nodes, s != authoritative)
+	case o.part == wire.Deposit_NODES && !late && nodes.UnmarshalVT(o.plain) == nil:
+		c.takeNodes(now, nodes)
 	case o.part == wire.Deposit_KEYS && keys.UnmarshalVT(o.plain) == nil:
 		c.log.Warn("the catalog had missed changes to access keys, and has taken them from the nodes")
-		c.takeKeys(keys, s != authoritative)
+		c.takeKeys(keys, late)
 	case o.part != wire.Deposit_CALLS || calls.UnmarshalVT(o.plain) != nil:
-	case s == authoritative:
+	case !late:
 		if c.decisions.takeMissed(now, calls) {
 			c.log.Warn("the catalog had missed calls, and has taken their outcomes from the nodes")
 		}
@@ -186,9 +168,6 @@ func (c escrowContents) take(now time.Duration, o *opened, s standing) {
 		c.takeBackups(calls)
 	default:
 		c.decisions.barCopies(now, calls.Decisions)
-		if s != unacknowledged {
-			c.addBackups(calls)
-		}
 	}
 }
 
@@ -203,10 +182,10 @@ func (c escrowContents) introduce(now time.Duration, store *wire.Identity) *node
 	return n
 }
 
-func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit, late bool) {
+func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit) {
 	for address, n := range c.nodes.byAddress {
 		named := slices.ContainsFunc(d.Nodes, func(theirs *wire.NodeRecord) bool { return theirs.Node.Address == address })
-		if !late && !named && n.heard == 0 && !n.synced {
+		if !named && n.heard == 0 && !n.synced {
 			n.removed = true
 			c.strays.roll.answered(n)
 		}
@@ -216,7 +195,7 @@ func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit, late 
 		if store := n.identity().Store; slices.Contains(d.Lost, store) && n.heard == 0 && !n.synced && !c.nodes.isLost(n) {
 			c.nodes.setLost(append(slices.Clone(c.nodes.lost), store))
 		}
-		n.record.Draining = theirs.Draining || late && n.record.Draining
+		n.record.Draining = theirs.Draining
 		c.nodes.save(n)
 		c.nodes.assess(now, n)
 	}

@@ -314,18 +314,6 @@ func TestANodeCanNeitherReadNorForgeTheEscrow(t *testing.T) {
 	w.wantRoutersToGet("first", "later", "last")
 }
 
-func TestAnEmptyCatalogThatTookNewNodesForANewClusterStillGetsItsKeysBack(t *testing.T) {
-	w := newWorld(t, 3)
-	w.mustMakeKey("earlier")
-	setDown(true, w.hosts...)
-	w.goBack(map[string][]byte{})
-	w.join(3)
-	w.mustMakeKey("later")
-	setDown(false, w.hosts...)
-	w.run(2 * silence)
-	w.wantRoutersToGet("first", "earlier", "later")
-}
-
 // K9. A founding has a lower number than one that it has forgotten, whose catalog then returns.
 func TestAForgottenFoundingsCatalogUndoesNothing(t *testing.T) {
 	for _, lasted := range []time.Duration{0, 2 * silence} {
@@ -356,7 +344,7 @@ func TestAnEmptyCatalogWithOtherSecretsOverwritesNothing(t *testing.T) {
 	w := newWorld(t, 3)
 	w.mustMakeKey("later")
 	right := w.cfg.EscrowKey
-	w.cfg.EscrowKey = &[32]byte{1}
+	w.cfg.EscrowKey = [32]byte{1}
 	w.goBack(map[string][]byte{})
 	w.run(time.Minute)
 	w.wantWaiting("can't decrypt")
@@ -490,42 +478,6 @@ func TestNodesThatWereRemovedStayRemoved(t *testing.T) {
 	}
 }
 
-func TestAFalseStartOnAnEmptyFolderReplacesNoKey(t *testing.T) {
-	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
-		w.mustMakeKey("earlier")
-		missing(func() {
-			setDown(true, w.hosts...)
-			w.goBack(map[string][]byte{})
-			w.join(3)
-			w.mustMakeKey("later")
-			slices.Reverse(w.hosts) // so that those three report first
-			setDown(false, w.hosts...)
-		})
-		w.run(2 * silence)
-		if w.Keys.index("earlier") < 0 || w.Keys.index("later") < 0 {
-			w.t.Errorf("the keys are %v", w.Keys.List())
-		}
-	})
-}
-
-// D199.
-func TestARunningRouterShowsThatAClusterIsNotNew(t *testing.T) {
-	w := newWorld(t, 3)
-	w.activeTable("players", 1)
-	setDown(true, w.hosts...)
-	w.goBack(map[string][]byte{})
-	w.Escrow.HearOfEarlierCatalog(w.clock, true)
-	w.join(3)
-	for range 20 {
-		w.Escrow.HearOfEarlierCatalog(w.clock, true)
-		w.run(silence)
-		w.wantNoWordOn("players")
-		wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
-	}
-	w.run(3 * silence) // the router has been restarted
-	w.wantRoutersToGet("first")
-}
-
 // Its router had read the table with the first attempt's change, which was never acknowledged.
 func TestARetryIsNotRejectedForWhatALostCatalogDescribed(t *testing.T) {
 	w := newWorld(t, 3)
@@ -554,17 +506,6 @@ func TestAnEmptyCatalogHasItsLevelBeforeRoutersGetKeys(t *testing.T) {
 	}
 }
 
-func TestARouterThatCallsAfterThreeEmptyNodesStillShowsThatAClusterIsNotNew(t *testing.T) {
-	w := newWorld(t, 3)
-	w.activeTable("players", 1)
-	setDown(true, w.hosts...)
-	w.goBack(map[string][]byte{})
-	w.join(3)
-	w.Escrow.HearOfEarlierCatalog(w.clock, true)
-	_, err := w.DescribeTable("players")
-	wantCode(t, "describing it", err, codes.Unavailable)
-}
-
 // H141.
 func TestAnOldCatalogCatchesUpWithoutTheLargestOfUnevenZones(t *testing.T) {
 	for _, zones := range []string{"aabc", "aaaaaaaabc", "aaaaaaaabbc", "aaaabbcc"} {
@@ -587,15 +528,20 @@ func TestAnOldCatalogCatchesUpWithoutTheLargestOfUnevenZones(t *testing.T) {
 // D222.
 func TestAChangeThatRelease03LeftPendingIsKept(t *testing.T) {
 	for _, deletes := range []bool{false, true} {
-		w := newWorldWithoutEscrow(t, 3)
+		w := newWorld(t, 3)
 		w.activeTable("players", 1)
+		w.forgetEscrow()
 		w.losing(func() {
 			w.deliver = func(c Command) bool { return c.Op.GetConfigure() == nil }
 			if w.must(w.askToUpdate(budgets(2))); deletes {
 				w.must(w.askToDelete(w.origin()))
 			}
 			w.round()
-			w.cfg.EscrowKey = new([32]byte)
+			w.forgetEscrow()
+			for _, t := range w.tables.byID {
+				t.OrderedVersion = 0
+				w.catalog[tableKey(t.Table.Id)], _ = t.MarshalVT()
+			}
 			w.failOver()
 			w.run(silence + time.Second)
 			w.deliver = nil

@@ -20,14 +20,17 @@ func readQuorum(keepers int) int { return keepers - writeQuorum(keepers) + 1 }
 
 // A headcount sorts one list of keepers by a question.
 type headcount struct {
-	yes int
-	no  []string // their addresses. Those whose disks are gone for good are in neither
+	yes     int
+	no      []string // their addresses
+	emptied []string // of those that have come back as another store. Those that an operator has given up are in none
 }
 
 func (ns *nodeSet) countKeepers(keepers []*wire.Identity, question func(*node) bool) (c headcount) {
 	for _, k := range keepers {
 		switch n := ns.byAddress[k.Address]; {
-		case n.identity().GetStore() != k.Store || ns.isLost(n):
+		case n == nil || ns.isLost(n) || n.identity().Store != k.Store && slices.Contains(ns.lost, k.Store):
+		case n.identity().Store != k.Store:
+			c.emptied = append(c.emptied, k.Address)
 		case question(n):
 			c.yes++
 		default:

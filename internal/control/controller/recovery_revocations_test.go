@@ -40,12 +40,14 @@ func (w *world) wantRoutersToGet(want ...string) {
 }
 
 func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
-	for _, empty := range []bool{false, true} {
-		w := newWorldWithoutEscrow(t, 3)
+	for _, c := range []struct{ empty, of03 bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		w, empty := newWorld(t, 3), c.empty
+		w.of03 = c.of03
 		w.replaceKey("first", "stolen")
 		old := maps.Clone(w.catalog)
 		w.hosts[0].down = true
 		w.replaceKey("stolen", "later")
+		w.run(time.Second)
 		if w.hosts[0].down, w.hosts[1].down = false, true; empty {
 			clear(old)
 		}
@@ -53,8 +55,15 @@ func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
 		if !empty && w.Escrow.CheckCaughtUp() == nil {
 			t.Error("a new router would be given the old keys")
 		}
+		if empty && c.of03 {
+			w.Escrow.Trust()
+		}
 		w.run(silence + time.Second)
-		w.wantRoutersToGet()
+		if c.of03 {
+			w.wantRoutersToGet()
+		} else {
+			w.wantRoutersToGet("later")
+		}
 		if !w.hosts[0].revoked.Has(administrator("stolen")) {
 			t.Error("the node that was down has not been told")
 		}
@@ -62,7 +71,7 @@ func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
 		w.cfg.FirstKey = administrator("new")
 		w.failOver()
 		w.run(2 * time.Second)
-		w.wantRoutersToGet("new")
+		w.wantRoutersToGet(map[bool]string{true: "new", false: "later"}[c.of03])
 	}
 }
 

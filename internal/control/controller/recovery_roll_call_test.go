@@ -38,7 +38,6 @@ func TestNewNodesThatReportFirstDoNotEndTheRollCall(t *testing.T) {
 	w.wantSameTable(was)
 }
 
-// Below level 4 the old nodes hold no deposit, which would begin the roll call again.
 func TestNewNodesThatReportFirstDoNotEndTheRollCallOfAClusterWithNoEscrow(t *testing.T) {
 	w := newWorld(t, 6)
 	was := w.activeTable("players", 1)
@@ -50,6 +49,9 @@ func TestNewNodesThatReportFirstDoNotEndTheRollCallOfAClusterWithNoEscrow(t *tes
 	w.goBack(map[string][]byte{})
 	w.join(3)
 	setDown(false, veterans[slices.IndexFunc(veterans, func(h *host) bool { return !slices.Contains(holders, h) })])
+	w.run(time.Minute)
+	w.wantNoWordOn("players")
+	w.Escrow.Trust() // which ends the wait for a deposit, and not the roll call
 	w.run(time.Minute)
 	w.wantNoWordOn("players")
 	setDown(false, veterans...)
@@ -144,7 +146,7 @@ func TestADeposedLeaderBringsNoDeletedTableBack(t *testing.T) {
 
 // K14. The follower has restarted, and has yet to apply the change again.
 func TestADeposedLeaderAndAFollowerThatIsBehindMakeNoCatalogSure(t *testing.T) {
-	for _, w := range []*world{newWorld(t, 3), newWorldWithoutEscrow(t, 3)} {
+	for _, w := range []*world{newWorld(t, 3), newWorldOf03(t, 3)} {
 		id := w.activeTable("players", 1).Id
 		g := w.groups[0]
 		paused := w.host(w.leader(g).Address)
@@ -180,20 +182,26 @@ func TestADeposedLeaderAndAFollowerThatIsBehindMakeNoCatalogSure(t *testing.T) {
 
 // K14.
 func TestAQuestionThatFailedBringsNoDeletedTableBack(t *testing.T) {
-	w := newWorldWithoutEscrow(t, 3)
-	w.activeTable("players", 1)
-	w.losing(func() {
-		w.must(w.DeleteTable(w.clock, w.call(), "players"))
-		w.run(5 * time.Second)
-		w.deliver = func(Command) bool { return false }
+	withAndWithoutEscrow(t, 3, func(w *world) {
+		w.activeTable("players", 1)
+		w.losing(func() {
+			w.must(w.DeleteTable(w.clock, w.call(), "players"))
+			w.run(5 * time.Second)
+			w.deliver = func(Command) bool { return false }
+		})
+		if w.of03 {
+			w.wantNoChange()
+			_, err := w.CreateTable(w.clock, w.call(), 0, spec("players", 1))
+			wantCode(w.t, "creating it", err, codes.Unavailable)
+		} else { // the escrow has said, so nothing needs asking
+			_, err := w.DescribeTable("players")
+			wantCode(w.t, "describing it at once", err, codes.NotFound)
+		}
+		w.deliver = nil
+		w.run(2 * time.Second)
+		_, err := w.DescribeTable("players")
+		wantCode(w.t, "describing it", err, codes.NotFound)
 	})
-	w.wantNoChange()
-	_, err := w.CreateTable(w.clock, w.call(), 0, spec("players", 1))
-	wantCode(t, "creating it", err, codes.Unavailable)
-	w.deliver = nil
-	w.run(2 * time.Second)
-	_, err = w.DescribeTable("players")
-	wantCode(t, "describing it", err, codes.NotFound)
 }
 
 // K23. The escrow shows that the catalog has missed nothing, just as it does after a plain reboot.

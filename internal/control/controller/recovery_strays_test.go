@@ -153,46 +153,71 @@ func TestNoNameIsGivenOutWhileTwoNodesAreUnheard(t *testing.T) {
 }
 
 // joinedSinceTheCopy has the catalog miss three nodes and a table that only they hold. They are then cut off.
-func joinedSinceTheCopy(t *testing.T, listsSurvive bool) (w *world, late []*host, was *wire.Table) {
-	w = newWorldWithoutEscrow(t, 3)
+func (w *world) joinedSinceTheCopy(listsSurvive bool) (late []*host, was *wire.Table) {
+	before := map[*host]*wire.Deposits{}
+	for _, h := range w.hosts {
+		before[h] = h.deposits
+	}
 	w.losing(func() {
 		late = w.join(3)
-		setDown(true, w.hosts[:3]...)
-		w.run(2 * silence)
-		was = w.activeTable("players", 1)
-		setDown(false, w.hosts[:3]...)
+		was = w.activeTableWithout(w.hosts[:3], "players", 1)
 		setDown(true, late...)
 		for _, h := range w.hosts[:3] {
 			if !listsSurvive {
-				h.nodes = h.nodes[:3]
+				h.nodes, h.deposits = h.nodes[:3], before[h]
 			}
 		}
 	})
-	return w, late, was
+	if listsSurvive && !w.of03 { // they are half of the keepers
+		w.Escrow.Trust()
+		w.run(time.Second)
+	}
+	return late, was
+}
+
+// activeTableWithout places a table on none of those nodes, which still keep the escrow.
+func (w *world) activeTableWithout(hosts []*host, name string, budget uint64) *wire.Table {
+	setFull := func(full bool) {
+		for _, h := range hosts {
+			h.diskFull = full
+		}
+	}
+	setFull(true)
+	defer setFull(false)
+	w.run(time.Second)
+	w.must(w.CreateTable(w.clock, w.call(), int64(budget), spec(name, budget)))
+	w.run(time.Second)
+	return w.wantStatus(name, wire.Table_ACTIVE)
 }
 
 func TestNodesThatOnlyOtherNodesRememberAreWaitedFor(t *testing.T) {
-	w, late, was := joinedSinceTheCopy(t, true)
-	w.wantNoWordOn("players")
-	w.losing(func() {}) // control has given the nodes its own list by now
-	w.wantNoWordOn("players")
-	setDown(false, late...)
-	w.run(10 * time.Second)
-	w.wantSameTable(was)
+	withAndWithoutEscrow(t, 3, func(w *world) {
+		late, was := w.joinedSinceTheCopy(true)
+		w.wantNoWordOn("players")
+		w.losing(func() {}) // control has given the nodes its own list by now
+		w.wantNoWordOn("players")
+		setDown(false, late...)
+		w.run(10 * time.Second)
+		w.wantSameTable(was)
+	})
 }
 
 func TestAnOperatorsWordEndsTheWaitForNodesThatAreGone(t *testing.T) {
-	w, late, _ := joinedSinceTheCopy(t, true)
-	w.declareLost(late[:2]...)
-	if w.activeTable("players", 1); len(w.Lost()) > 0 {
-		t.Errorf("the stores %v are called lost, though control never knew theirs", w.Lost())
-	}
+	withAndWithoutEscrow(t, 3, func(w *world) {
+		late, _ := w.joinedSinceTheCopy(true)
+		w.declareLost(late[:2]...)
+		if w.activeTable("players", 1); w.of03 && len(w.Lost()) > 0 || !w.of03 && len(w.Lost()) != 2 {
+			w.t.Errorf("the stores %v are called lost, and only the escrow can have named them", w.Lost())
+		}
+	})
 }
 
 // Such nodes can't be told from a thief with a node's certificate.
 func TestATableOnNodesThatNobodyRemembersOnlyKeepsItsName(t *testing.T) {
-	for _, adopt := range []bool{true, false} {
-		w, late, was := joinedSinceTheCopy(t, false)
+	for _, c := range []struct{ adopt, of03 bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		w, adopt := newWorld(t, 3), c.adopt
+		w.of03 = c.of03
+		late, was := w.joinedSinceTheCopy(false)
 		setDown(false, late...)
 		w.run(10 * time.Second)
 		w.wantWaiting("rebuild-map players")
@@ -328,33 +353,40 @@ func TestASecondGoingBackCreatesNoTableOverALaterOne(t *testing.T) {
 
 // No node is left that could say that the earlier one was deleted.
 func TestALaterTableGetsItsNameThoughTheEarliersNodesAreGone(t *testing.T) {
-	w := newWorldWithoutEscrow(t, 6)
-	w.activeTable("players", 1)
-	var later *wire.Table
-	w.losing(func() {
-		w.must(w.DeleteTable(w.clock, w.call(), "players"))
-		w.run(time.Second)
-		setDown(true, w.holders(w.groups[0])...)
-		w.run(2 * silence)
-		w.must(w.CreateTable(w.clock, w.call(), 1, spec("players", 2)))
-		w.run(time.Second)
-		later = w.wantStatus("players", wire.Table_ACTIVE)
+	withAndWithoutEscrow(t, 9, func(w *world) {
+		w.activeTable("players", 1)
+		var later *wire.Table
+		w.losing(func() {
+			w.must(w.DeleteTable(w.clock, w.call(), "players"))
+			w.run(time.Second)
+			former := w.holders(w.groups[0])
+			later = w.activeTableWithout(former, "players", 2)
+			setDown(true, former...)
+		})
+		w.wantSameTable(later)
 	})
-	w.wantSameTable(later)
 }
 
 func TestATableThatLacksAPartitionCanBeDeleted(t *testing.T) {
-	w := newWorldWithoutEscrow(t, 3)
-	w.losing(func() {
-		w.deliver = func(c Command) bool { return c.Op.Hash == 0 }
-		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 500)))
-		w.run(time.Second)
-		w.deliver = nil
+	withAndWithoutEscrow(t, 3, func(w *world) {
+		w.losing(func() {
+			w.deliver = func(c Command) bool { return c.Op.Hash == 0 }
+			w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 500)))
+			w.run(time.Second)
+			w.deliver = nil
+		})
+		if w.of03 {
+			w.wantNoWordOn("players")
+		} else { // the escrow has its plan
+			w.wantStatus("players", wire.Table_ACTIVE)
+		}
+		w.activeTable("other", 1)
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		if !w.of03 {
+			w.run(time.Second)
+		}
+		w.activeTable("players", 1)
 	})
-	w.wantNoWordOn("players")
-	w.activeTable("other", 1)
-	w.must(w.DeleteTable(w.clock, w.call(), "players"))
-	w.activeTable("players", 1)
 }
 
 func TestARestoreThatTheCatalogHasMissedIsCarriedOn(t *testing.T) {

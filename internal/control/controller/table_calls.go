@@ -172,7 +172,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	s.BackupSets.noteChange(t, meta)
 	t.hold()
 	s.lifecycle.revise(t, meta)
-	s.Escrow.noteOrdered(t)
+	t.markOrdered()
 	s.indexes.propagate(t)
 	s.reconsider(t)
 	return s.tables.describe(t), nil
@@ -201,7 +201,7 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 	if t.Table.Status != wire.Table_DELETING {
 		t.DeletedBy = call
 		s.lifecycle.beginDeleting(now, t)
-		s.Escrow.noteOrdered(t)
+		t.markOrdered()
 	}
 	return s.tables.describe(t), nil
 }

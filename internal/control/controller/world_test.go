@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
@@ -16,11 +18,14 @@ import (
 // A world is a controller, its catalog, and make-believe nodes whose groups agree at once.
 type world struct {
 	*Controller
-	t       testing.TB
-	cfg     Config
-	catalog map[string][]byte
-	clock   time.Duration // the present controller's
-	calls   uint64
+	t         testing.TB
+	cfg       Config
+	catalog   map[string][]byte
+	clock     time.Duration // the present controller's
+	calls     uint64
+	foundings int // that were asked for
+
+	of03 bool // see newWorldOf03
 
 	hosts  []*host
 	groups []*group
@@ -63,25 +68,52 @@ type group struct {
 	signedMs     int64    // the latest of them
 }
 
-func newWorld(t testing.TB, nodes int) *world { return newWorldWith(t, nodes, new([32]byte)) }
+// withAndWithoutEscrow runs a test of going back on today's cluster, and on one that comes from release 0.3.
+func withAndWithoutEscrow(t *testing.T, nodes int, test func(w *world)) {
+	t.Run("with the escrow", func(t *testing.T) { test(newWorld(t, nodes)) })
+	t.Run("from release 0.3", func(t *testing.T) { test(newWorldOf03(t, nodes)) })
+}
 
-// newWorldWithoutEscrow is a cluster of release 0.3, whose old catalogs have only partitions and lists of nodes to go by.
-func newWorldWithoutEscrow(t testing.TB, nodes int) *world { return newWorldWith(t, nodes, nil) }
+// newWorldOf03 is a cluster that first opens in this release when its catalog goes back. That has only partitions and lists of nodes to go by.
+func newWorldOf03(t testing.TB, nodes int) *world {
+	w := newWorld(t, nodes)
+	w.of03 = true
+	return w
+}
 
-func newWorldWith(t testing.TB, nodes int, escrowKey *[32]byte) *world {
+// forgetEscrow leaves the folders as release 0.3 would have.
+func (w *world) forgetEscrow() {
+	delete(w.catalog, escrowKey)
+	for _, h := range w.hosts {
+		h.deposits = nil
+	}
+}
+
+func newWorld(t testing.TB, nodes int) *world {
 	w := &world{t: t, catalog: map[string][]byte{}, cfg: Config{
 		Policy:   Policy{Ceiling: 500, DefaultBudget: 2000, SplitBytes: 1 << 30, Grace: 20 * time.Second, MergeAfter: 5 * time.Minute},
 		FirstKey: &wire.AccessKey{Id: "first", Secret: "s", Tables: []string{"*"}, Admin: true},
-		Founding: 1, EscrowKey: escrowKey,
-		Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
+		Founding: 1,
+		Rand:     rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}}
 	for i := range uint64(nodes) {
 		id := &wire.Identity{Address: fmt.Sprintf("n%d", i), Store: 1000 + i, Boot: 1000 + i}
 		w.hosts = append(w.hosts, &host{id: id, full: true, directories: map[uint64]*wire.Directory{}, dropped: map[uint64]bool{}})
 	}
 	w.failOver()
+	if nodes > 0 {
+		w.report()
+		wantCode(t, "founding", w.found(nodes), codes.OK)
+	}
 	w.run(time.Second)
 	return w
+}
+
+// found is the operator's command, with the number of nodes or zero.
+func (w *world) found(nodes int) error {
+	defer w.Escrow.TakeReceipt()
+	w.foundings++
+	return Found(w.Controller, w.clock, &wire.Origin{Id: fmt.Append(nil, "found ", w.foundings)}, nodes)
 }
 
 // failOver replaces the controller with one that knows only what was committed.
@@ -158,6 +190,10 @@ func (w *world) report() {
 				report.Deposits = h.deposits
 			}
 			report.Membership = h.membership
+			if admitted, err := w.Escrow.Admit(w.clock, report); !admitted {
+				h.full = err == nil
+				continue
+			}
 			h.full = w.Report(w.clock, report)
 			if list := w.NodeListFor(report); list != nil {
 				h.nodes, h.membership = list.Addresses, list.Membership

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heatsink/internal/control/controller"
+	"heatsink/internal/control/placement"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
@@ -32,6 +33,7 @@ type control struct {
 	policy     controller.Policy
 	catalog    map[string][]byte
 	founding   uint64
+	founded    bool // the operator's command has ended
 	elected    time.Duration
 	nudged     bool
 	restrained bool // its orders to move or merge partitions all fail
@@ -83,14 +85,21 @@ func newControl(w *world, policy controller.Policy) *control {
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
 		Policy: c.policy, Founding: c.founding, CellSize: c.w.CellSize, Level: cmp.Or(c.w.level, level.NewGate(level.Newest)),
-		FirstKey: &wire.AccessKey{Id: "first"}, EscrowKey: new([32]byte),
-		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
+		FirstKey: &wire.AccessKey{Id: "first"},
+		Rand:     rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
 	if c.w.owner != nil {
 		clear(c.w.owner.accepted)
 	}
 	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}
+}
+
+// found is one try of the operator's command.
+func (c *control) found() {
+	if !c.founded {
+		_ = controller.Found(c.Controller, c.now(), &wire.Origin{Id: []byte("found")}, placement.Replicas) // it is refused until there are nodes enough
+	}
 }
 
 func (c *control) now() time.Duration { return c.w.now - c.elected }
@@ -125,7 +134,7 @@ func (c *control) flush() {
 	if !c.w.extremes {
 		c.depositAtOnce(&out)
 	}
-	c.nudged = false
+	c.nudged, c.founded = false, c.founded || c.Escrow.CheckCaughtUp() == nil
 	c.w.guilds.followCatalog()
 	for key, value := range out.Records {
 		c.catalog[key] = value
@@ -299,9 +308,16 @@ func (p *process) sendReport(report *wire.NodeReport) {
 	w, c, ack := p.w, p.w.control, &wire.NodeReportAck{}
 	var list *wire.NodeList
 	w.call(p.machine.host, c.host, callTimeout, func(answer func(bytes int)) {
+		if admitted, err := c.Escrow.Admit(c.now(), report); !admitted {
+			must(err) // there is only one cluster
+			ack.WantFull = true
+			answer(ack.SizeVT())
+			return
+		}
 		ack.Ops = c.directories[p.self.Address]
 		delete(c.directories, p.self.Address)
 		ack.WantFull = c.Report(c.now(), report)
+		c.found()
 		list = c.NodeListFor(report)
 		answer(ack.SizeVT())
 	}, func(ok bool) {

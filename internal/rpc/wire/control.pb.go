@@ -2135,7 +2135,6 @@ type WatchRequest struct {
 	RememberedMs  int64                  `protobuf:"varint,43,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"` // see clock.Memory
 	NodesDigest   uint64                 `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`   // from the last Changes
 	Founding      uint64                 `protobuf:"fixed64,44,opt,name=founding,proto3" json:"founding,omitempty"`                            // likewise
-	Origin        uint64                 `protobuf:"varint,47,opt,name=origin,proto3" json:"origin,omitempty"`                                 // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2219,13 +2218,6 @@ func (x *WatchRequest) GetFounding() uint64 {
 	return 0
 }
 
-func (x *WatchRequest) GetOrigin() uint64 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
-}
-
 type Changes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -2242,8 +2234,7 @@ type Changes struct {
 	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
 	// Drawn at each founding of the catalog, which may have been on an old copy. Cursors and keys of another count for nothing.
 	Founding      uint64 `protobuf:"fixed64,46,opt,name=founding,proto3" json:"founding,omitempty"`
-	Origin        uint64 `protobuf:"varint,47,opt,name=origin,proto3" json:"origin,omitempty"` // the escrow's, which outlasts foundings; zero if there is none
-	Level         uint32 `protobuf:"varint,370,opt,name=level,proto3" json:"level,omitempty"`  // the cluster's
+	Level         uint32 `protobuf:"varint,370,opt,name=level,proto3" json:"level,omitempty"` // the cluster's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2344,13 +2335,6 @@ func (x *Changes) GetAgreedMs() int64 {
 func (x *Changes) GetFounding() uint64 {
 	if x != nil {
 		return x.Founding
-	}
-	return 0
-}
-
-func (x *Changes) GetOrigin() uint64 {
-	if x != nil {
-		return x.Origin
 	}
 	return 0
 }
@@ -4304,7 +4288,7 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
 	"partitions\"0\n" +
 	"\vTrustedDate\x12!\n" +
-	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\"\xf4\x01\n" +
+	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\"\xe2\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -4313,8 +4297,7 @@ const file_control_proto_rawDesc = "" +
 	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12#\n" +
 	"\rremembered_ms\x18+ \x01(\x03R\frememberedMs\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12\x1a\n" +
-	"\bfounding\x18, \x01(\x06R\bfounding\x12\x16\n" +
-	"\x06origin\x18/ \x01(\x04R\x06origin\"\x8c\x03\n" +
+	"\bfounding\x18, \x01(\x06R\bfoundingJ\x04\b/\x100\"\xfa\x02\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -4327,9 +4310,8 @@ const file_control_proto_rawDesc = "" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
-	"\bfounding\x18. \x01(\x06R\bfounding\x12\x16\n" +
-	"\x06origin\x18/ \x01(\x04R\x06origin\x12\x15\n" +
-	"\x05level\x18\xf2\x02 \x01(\rR\x05level\"\xb7\x01\n" +
+	"\bfounding\x18. \x01(\x06R\bfounding\x12\x15\n" +
+	"\x05level\x18\xf2\x02 \x01(\rR\x05levelJ\x04\b/\x100\"\xb7\x01\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +

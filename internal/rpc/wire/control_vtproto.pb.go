@@ -645,7 +645,6 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r.RememberedMs = m.RememberedMs
 	r.NodesDigest = m.NodesDigest
 	r.Founding = m.Founding
-	r.Origin = m.Origin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -670,7 +669,6 @@ func (m *Changes) CloneVT() *Changes {
 	r.NodesReachedMs = m.NodesReachedMs
 	r.AgreedMs = m.AgreedMs
 	r.Founding = m.Founding
-	r.Origin = m.Origin
 	r.Level = m.Level
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
@@ -2217,9 +2215,6 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.Founding != that.Founding {
 		return false
 	}
-	if this.Origin != that.Origin {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2284,9 +2279,6 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		return false
 	}
 	if this.Founding != that.Founding {
-		return false
-	}
-	if this.Origin != that.Origin {
 		return false
 	}
 	if this.Level != that.Level {
@@ -4966,13 +4958,6 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Origin != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.Founding != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
@@ -5065,13 +5050,6 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x17
 		i--
 		dAtA[i] = 0x90
-	}
-	if m.Origin != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xf8
 	}
 	if m.Founding != 0 {
 		i -= 8
@@ -7561,9 +7539,6 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.Founding != 0 {
 		n += 10
 	}
-	if m.Origin != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7610,9 +7585,6 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.Founding != 0 {
 		n += 10
-	}
-	if m.Origin != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
@@ -13122,25 +13094,6 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 47:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
-			}
-			m.Origin = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Origin |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13410,25 +13363,6 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 47:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
-			}
-			m.Origin = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Origin |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 370:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)

@@ -2,6 +2,9 @@ package wire
 
 import "slices"
 
+// Unfounded is why control gives routers no keys before its cluster exists. They pass it on to anyone who asks.
+const Unfounded = `the cluster has not been founded. If it is new, run "heatsink found". If it isn't, start its other nodes, and control rebuilds its catalog from them`
+
 // With returns the deposits with those of more in their places, and changes neither. It accepts nil.
 // It fails if any would replace a later version: the order is a late one, or its sender has yet to catch up.
 func (d *Deposits) With(more *Deposits) (_ *Deposits, ok bool) {

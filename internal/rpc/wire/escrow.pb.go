@@ -26,17 +26,15 @@ const (
 
 // An EscrowRecord is what the catalog itself keeps of the escrow.
 type EscrowRecord struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	CaughtUpFounding    uint64                 `protobuf:"varint,1,opt,name=caught_up_founding,json=caughtUpFounding,proto3" json:"caught_up_founding,omitempty"` // the latest founding since which the catalog has had all that the escrow holds
-	MissedFounding      uint64                 `protobuf:"varint,2,opt,name=missed_founding,json=missedFounding,proto3" json:"missed_founding,omitempty"`         // the latest that turned out to be on an old copy
-	FirstVersion        uint64                 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`               // that has been issued since the catalog caught up
-	Parts               []*EscrowPart          `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`                                                  // by Deposit.Part
-	Keepers             *Keepers               `protobuf:"bytes,5,opt,name=keepers,proto3" json:"keepers,omitempty"`
-	Origin              uint64                 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`                                                        // the escrow's very first version. An empty catalog that is taken for a new cluster's begins another
-	PresumedNewFounding uint64                 `protobuf:"varint,7,opt,name=presumed_new_founding,json=presumedNewFounding,proto3" json:"presumed_new_founding,omitempty"` // at which that happened, until a node shows that the cluster has a past
-	Earlier             *EarlierEscrow         `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	CaughtUpFounding uint64                 `protobuf:"varint,1,opt,name=caught_up_founding,json=caughtUpFounding,proto3" json:"caught_up_founding,omitempty"` // the latest founding since which the catalog has had all that the escrow holds
+	MissedFounding   uint64                 `protobuf:"varint,2,opt,name=missed_founding,json=missedFounding,proto3" json:"missed_founding,omitempty"`         // the latest that turned out to be on an old copy
+	FirstVersion     uint64                 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`               // that has been issued since the catalog caught up
+	Parts            []*EscrowPart          `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`                                                  // by Deposit.Part
+	Keepers          *Keepers               `protobuf:"bytes,5,opt,name=keepers,proto3" json:"keepers,omitempty"`
+	Origin           uint64                 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"` // the escrow's very first version. It tells apart two clusters that have the same secrets
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EscrowRecord) Reset() {
@@ -111,81 +109,6 @@ func (x *EscrowRecord) GetOrigin() uint64 {
 	return 0
 }
 
-func (x *EscrowRecord) GetPresumedNewFounding() uint64 {
-	if x != nil {
-		return x.PresumedNewFounding
-	}
-	return 0
-}
-
-func (x *EscrowRecord) GetEarlier() *EarlierEscrow {
-	if x != nil {
-		return x.Earlier
-	}
-	return nil
-}
-
-// An EarlierEscrow has turned up after another was begun, and has yet to be taken over.
-type EarlierEscrow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Origin        uint64                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the latest NodesDeposit that has been seen
-	Keepers       *Keepers               `protobuf:"bytes,3,opt,name=keepers,proto3" json:"keepers,omitempty"`  // in that
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EarlierEscrow) Reset() {
-	*x = EarlierEscrow{}
-	mi := &file_escrow_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EarlierEscrow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EarlierEscrow) ProtoMessage() {}
-
-func (x *EarlierEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_escrow_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EarlierEscrow.ProtoReflect.Descriptor instead.
-func (*EarlierEscrow) Descriptor() ([]byte, []int) {
-	return file_escrow_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *EarlierEscrow) GetOrigin() uint64 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
-}
-
-func (x *EarlierEscrow) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *EarlierEscrow) GetKeepers() *Keepers {
-	if x != nil {
-		return x.Keepers
-	}
-	return nil
-}
-
 type EscrowPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -197,7 +120,7 @@ type EscrowPart struct {
 
 func (x *EscrowPart) Reset() {
 	*x = EscrowPart{}
-	mi := &file_escrow_proto_msgTypes[2]
+	mi := &file_escrow_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +132,7 @@ func (x *EscrowPart) String() string {
 func (*EscrowPart) ProtoMessage() {}
 
 func (x *EscrowPart) ProtoReflect() protoreflect.Message {
-	mi := &file_escrow_proto_msgTypes[2]
+	mi := &file_escrow_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +145,7 @@ func (x *EscrowPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EscrowPart.ProtoReflect.Descriptor instead.
 func (*EscrowPart) Descriptor() ([]byte, []int) {
-	return file_escrow_proto_rawDescGZIP(), []int{2}
+	return file_escrow_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *EscrowPart) GetVersion() uint64 {
@@ -257,7 +180,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_escrow_proto_msgTypes[3]
+	mi := &file_escrow_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +192,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_escrow_proto_msgTypes[3]
+	mi := &file_escrow_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +205,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_escrow_proto_rawDescGZIP(), []int{3}
+	return file_escrow_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Keepers) GetPresent() []*Identity {
@@ -310,7 +233,7 @@ type NodesDeposit struct {
 
 func (x *NodesDeposit) Reset() {
 	*x = NodesDeposit{}
-	mi := &file_escrow_proto_msgTypes[4]
+	mi := &file_escrow_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +245,7 @@ func (x *NodesDeposit) String() string {
 func (*NodesDeposit) ProtoMessage() {}
 
 func (x *NodesDeposit) ProtoReflect() protoreflect.Message {
-	mi := &file_escrow_proto_msgTypes[4]
+	mi := &file_escrow_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +258,7 @@ func (x *NodesDeposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesDeposit.ProtoReflect.Descriptor instead.
 func (*NodesDeposit) Descriptor() ([]byte, []int) {
-	return file_escrow_proto_rawDescGZIP(), []int{4}
+	return file_escrow_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodesDeposit) GetKeepers() *Keepers {
@@ -369,7 +292,7 @@ type KeysDeposit struct {
 
 func (x *KeysDeposit) Reset() {
 	*x = KeysDeposit{}
-	mi := &file_escrow_proto_msgTypes[5]
+	mi := &file_escrow_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +304,7 @@ func (x *KeysDeposit) String() string {
 func (*KeysDeposit) ProtoMessage() {}
 
 func (x *KeysDeposit) ProtoReflect() protoreflect.Message {
-	mi := &file_escrow_proto_msgTypes[5]
+	mi := &file_escrow_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +317,7 @@ func (x *KeysDeposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysDeposit.ProtoReflect.Descriptor instead.
 func (*KeysDeposit) Descriptor() ([]byte, []int) {
-	return file_escrow_proto_rawDescGZIP(), []int{5}
+	return file_escrow_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeysDeposit) GetKeys() []*AccessKey {
@@ -427,7 +350,7 @@ type CallsDeposit struct {
 
 func (x *CallsDeposit) Reset() {
 	*x = CallsDeposit{}
-	mi := &file_escrow_proto_msgTypes[6]
+	mi := &file_escrow_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +362,7 @@ func (x *CallsDeposit) String() string {
 func (*CallsDeposit) ProtoMessage() {}
 
 func (x *CallsDeposit) ProtoReflect() protoreflect.Message {
-	mi := &file_escrow_proto_msgTypes[6]
+	mi := &file_escrow_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +375,7 @@ func (x *CallsDeposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallsDeposit.ProtoReflect.Descriptor instead.
 func (*CallsDeposit) Descriptor() ([]byte, []int) {
-	return file_escrow_proto_rawDescGZIP(), []int{6}
+	return file_escrow_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CallsDeposit) GetDecisions() []*Decision {
@@ -524,7 +447,7 @@ type PendingTable struct {
 
 func (x *PendingTable) Reset() {
 	*x = PendingTable{}
-	mi := &file_escrow_proto_msgTypes[7]
+	mi := &file_escrow_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +459,7 @@ func (x *PendingTable) String() string {
 func (*PendingTable) ProtoMessage() {}
 
 func (x *PendingTable) ProtoReflect() protoreflect.Message {
-	mi := &file_escrow_proto_msgTypes[7]
+	mi := &file_escrow_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +472,7 @@ func (x *PendingTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingTable.ProtoReflect.Descriptor instead.
 func (*PendingTable) Descriptor() ([]byte, []int) {
-	return file_escrow_proto_rawDescGZIP(), []int{7}
+	return file_escrow_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PendingTable) GetSettings() *Settings {
@@ -585,20 +508,14 @@ var File_escrow_proto protoreflect.FileDescriptor
 const file_escrow_proto_rawDesc = "" +
 	"\n" +
 	"\fescrow.proto\x12\vheatsink.v1\x1a\x10backup_set.proto\x1a\rcatalog.proto\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\xeb\x02\n" +
+	"node.proto\x1a\x0fpartition.proto\"\x8d\x02\n" +
 	"\fEscrowRecord\x12,\n" +
 	"\x12caught_up_founding\x18\x01 \x01(\x04R\x10caughtUpFounding\x12'\n" +
 	"\x0fmissed_founding\x18\x02 \x01(\x04R\x0emissedFounding\x12#\n" +
 	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12-\n" +
 	"\x05parts\x18\x04 \x03(\v2\x17.heatsink.v1.EscrowPartR\x05parts\x12.\n" +
 	"\akeepers\x18\x05 \x01(\v2\x14.heatsink.v1.KeepersR\akeepers\x12\x16\n" +
-	"\x06origin\x18\x06 \x01(\x04R\x06origin\x122\n" +
-	"\x15presumed_new_founding\x18\a \x01(\x04R\x13presumedNewFounding\x124\n" +
-	"\aearlier\x18\b \x01(\v2\x1a.heatsink.v1.EarlierEscrowR\aearlier\"q\n" +
-	"\rEarlierEscrow\x12\x16\n" +
-	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
-	"\akeepers\x18\x03 \x01(\v2\x14.heatsink.v1.KeepersR\akeepers\"\\\n" +
+	"\x06origin\x18\x06 \x01(\x04R\x06originJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\\\n" +
 	"\n" +
 	"EscrowPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
@@ -643,50 +560,47 @@ func file_escrow_proto_rawDescGZIP() []byte {
 	return file_escrow_proto_rawDescData
 }
 
-var file_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_escrow_proto_goTypes = []any{
 	(*EscrowRecord)(nil),    // 0: heatsink.v1.EscrowRecord
-	(*EarlierEscrow)(nil),   // 1: heatsink.v1.EarlierEscrow
-	(*EscrowPart)(nil),      // 2: heatsink.v1.EscrowPart
-	(*Keepers)(nil),         // 3: heatsink.v1.Keepers
-	(*NodesDeposit)(nil),    // 4: heatsink.v1.NodesDeposit
-	(*KeysDeposit)(nil),     // 5: heatsink.v1.KeysDeposit
-	(*CallsDeposit)(nil),    // 6: heatsink.v1.CallsDeposit
-	(*PendingTable)(nil),    // 7: heatsink.v1.PendingTable
-	(*Identity)(nil),        // 8: heatsink.v1.Identity
-	(*NodeRecord)(nil),      // 9: heatsink.v1.NodeRecord
-	(*AccessKey)(nil),       // 10: heatsink.v1.AccessKey
-	(*Decision)(nil),        // 11: heatsink.v1.Decision
-	(*TableTombstone)(nil),  // 12: heatsink.v1.TableTombstone
-	(*ForgottenDates)(nil),  // 13: heatsink.v1.ForgottenDates
-	(*BackupSetRecord)(nil), // 14: heatsink.v1.BackupSetRecord
-	(*Settings)(nil),        // 15: heatsink.v1.Settings
-	(*Directory)(nil),       // 16: heatsink.v1.Directory
-	(*Descriptor)(nil),      // 17: heatsink.v1.Descriptor
+	(*EscrowPart)(nil),      // 1: heatsink.v1.EscrowPart
+	(*Keepers)(nil),         // 2: heatsink.v1.Keepers
+	(*NodesDeposit)(nil),    // 3: heatsink.v1.NodesDeposit
+	(*KeysDeposit)(nil),     // 4: heatsink.v1.KeysDeposit
+	(*CallsDeposit)(nil),    // 5: heatsink.v1.CallsDeposit
+	(*PendingTable)(nil),    // 6: heatsink.v1.PendingTable
+	(*Identity)(nil),        // 7: heatsink.v1.Identity
+	(*NodeRecord)(nil),      // 8: heatsink.v1.NodeRecord
+	(*AccessKey)(nil),       // 9: heatsink.v1.AccessKey
+	(*Decision)(nil),        // 10: heatsink.v1.Decision
+	(*TableTombstone)(nil),  // 11: heatsink.v1.TableTombstone
+	(*ForgottenDates)(nil),  // 12: heatsink.v1.ForgottenDates
+	(*BackupSetRecord)(nil), // 13: heatsink.v1.BackupSetRecord
+	(*Settings)(nil),        // 14: heatsink.v1.Settings
+	(*Directory)(nil),       // 15: heatsink.v1.Directory
+	(*Descriptor)(nil),      // 16: heatsink.v1.Descriptor
 }
 var file_escrow_proto_depIdxs = []int32{
-	2,  // 0: heatsink.v1.EscrowRecord.parts:type_name -> heatsink.v1.EscrowPart
-	3,  // 1: heatsink.v1.EscrowRecord.keepers:type_name -> heatsink.v1.Keepers
-	1,  // 2: heatsink.v1.EscrowRecord.earlier:type_name -> heatsink.v1.EarlierEscrow
-	3,  // 3: heatsink.v1.EarlierEscrow.keepers:type_name -> heatsink.v1.Keepers
-	8,  // 4: heatsink.v1.Keepers.present:type_name -> heatsink.v1.Identity
-	8,  // 5: heatsink.v1.Keepers.former:type_name -> heatsink.v1.Identity
-	3,  // 6: heatsink.v1.NodesDeposit.keepers:type_name -> heatsink.v1.Keepers
-	9,  // 7: heatsink.v1.NodesDeposit.nodes:type_name -> heatsink.v1.NodeRecord
-	10, // 8: heatsink.v1.KeysDeposit.keys:type_name -> heatsink.v1.AccessKey
-	11, // 9: heatsink.v1.CallsDeposit.decisions:type_name -> heatsink.v1.Decision
-	7,  // 10: heatsink.v1.CallsDeposit.tables:type_name -> heatsink.v1.PendingTable
-	12, // 11: heatsink.v1.CallsDeposit.deleted:type_name -> heatsink.v1.TableTombstone
-	13, // 12: heatsink.v1.CallsDeposit.forgotten:type_name -> heatsink.v1.ForgottenDates
-	14, // 13: heatsink.v1.CallsDeposit.set:type_name -> heatsink.v1.BackupSetRecord
-	15, // 14: heatsink.v1.PendingTable.settings:type_name -> heatsink.v1.Settings
-	16, // 15: heatsink.v1.PendingTable.directory:type_name -> heatsink.v1.Directory
-	17, // 16: heatsink.v1.PendingTable.partitions:type_name -> heatsink.v1.Descriptor
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	1,  // 0: heatsink.v1.EscrowRecord.parts:type_name -> heatsink.v1.EscrowPart
+	2,  // 1: heatsink.v1.EscrowRecord.keepers:type_name -> heatsink.v1.Keepers
+	7,  // 2: heatsink.v1.Keepers.present:type_name -> heatsink.v1.Identity
+	7,  // 3: heatsink.v1.Keepers.former:type_name -> heatsink.v1.Identity
+	2,  // 4: heatsink.v1.NodesDeposit.keepers:type_name -> heatsink.v1.Keepers
+	8,  // 5: heatsink.v1.NodesDeposit.nodes:type_name -> heatsink.v1.NodeRecord
+	9,  // 6: heatsink.v1.KeysDeposit.keys:type_name -> heatsink.v1.AccessKey
+	10, // 7: heatsink.v1.CallsDeposit.decisions:type_name -> heatsink.v1.Decision
+	6,  // 8: heatsink.v1.CallsDeposit.tables:type_name -> heatsink.v1.PendingTable
+	11, // 9: heatsink.v1.CallsDeposit.deleted:type_name -> heatsink.v1.TableTombstone
+	12, // 10: heatsink.v1.CallsDeposit.forgotten:type_name -> heatsink.v1.ForgottenDates
+	13, // 11: heatsink.v1.CallsDeposit.set:type_name -> heatsink.v1.BackupSetRecord
+	14, // 12: heatsink.v1.PendingTable.settings:type_name -> heatsink.v1.Settings
+	15, // 13: heatsink.v1.PendingTable.directory:type_name -> heatsink.v1.Directory
+	16, // 14: heatsink.v1.PendingTable.partitions:type_name -> heatsink.v1.Descriptor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_escrow_proto_init() }
@@ -705,7 +619,7 @@ func file_escrow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_escrow_proto_rawDesc), len(file_escrow_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

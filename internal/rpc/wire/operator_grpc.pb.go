@@ -21,6 +21,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Operator_Found_FullMethodName           = "/heatsink.v1.Operator/Found"
 	Operator_TrustDisk_FullMethodName       = "/heatsink.v1.Operator/TrustDisk"
 	Operator_AssessDisk_FullMethodName      = "/heatsink.v1.Operator/AssessDisk"
 	Operator_SettleLocks_FullMethodName     = "/heatsink.v1.Operator/SettleLocks"
@@ -35,6 +36,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type OperatorClient interface {
+	// Found, on the elected control process, begins a new cluster. Tries with one Origin count as one call.
+	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*Empty, error)
 	// TrustDisk vouches that the process's disk is not an old copy, so that it waits for no peer that is down.
 	TrustDisk(ctx context.Context, in *Trust, opts ...grpc.CallOption) (*DiskTrusted, error)
 	// AssessDisk gives the same answer, and changes nothing.
@@ -58,6 +61,16 @@ type operatorClient struct {
 
 func NewOperatorClient(cc grpc.ClientConnInterface) OperatorClient {
 	return &operatorClient{cc}
+}
+
+func (c *operatorClient) Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Operator_Found_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *operatorClient) TrustDisk(ctx context.Context, in *Trust, opts ...grpc.CallOption) (*DiskTrusted, error) {
@@ -144,6 +157,8 @@ func (c *operatorClient) ReviewLog(ctx context.Context, in *LogQuestion, opts ..
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
 type OperatorServer interface {
+	// Found, on the elected control process, begins a new cluster. Tries with one Origin count as one call.
+	Found(context.Context, *FoundRequest) (*Empty, error)
 	// TrustDisk vouches that the process's disk is not an old copy, so that it waits for no peer that is down.
 	TrustDisk(context.Context, *Trust) (*DiskTrusted, error)
 	// AssessDisk gives the same answer, and changes nothing.
@@ -169,6 +184,9 @@ type OperatorServer interface {
 // pointer dereference when methods are called.
 type UnimplementedOperatorServer struct{}
 
+func (UnimplementedOperatorServer) Found(context.Context, *FoundRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
+}
 func (UnimplementedOperatorServer) TrustDisk(context.Context, *Trust) (*DiskTrusted, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
 }
@@ -212,6 +230,24 @@ func RegisterOperatorServer(s grpc.ServiceRegistrar, srv OperatorServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Operator_ServiceDesc, srv)
+}
+
+func _Operator_Found_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FoundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).Found(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_Found_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).Found(ctx, req.(*FoundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Operator_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -365,6 +401,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "heatsink.v1.Operator",
 	HandlerType: (*OperatorServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Found",
+			Handler:    _Operator_Found_Handler,
+		},
 		{
 			MethodName: "TrustDisk",
 			Handler:    _Operator_TrustDisk_Handler,

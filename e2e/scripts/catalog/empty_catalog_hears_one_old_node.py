@@ -1,5 +1,5 @@
-"""After a false start, one of the old nodes reaches control, and then the router, which has been running throughout.
-No table may be denied or made a second time, and no good key rejected. With --control no old node gets through, and the router alone undoes the false start."""
+"""An empty catalog hears three empty nodes. Then one of the old nodes reaches control, and then the router, which has been running throughout.
+No table may be denied or made a second time, and no good key rejected. With --control no old node gets through."""
 from rig.catalogs import *
 def go():
     c = Cluster(nodes=9, routers=1, controls=1); app = make_key(c); router = c.routers[0]; names = [f"game{i}" for i in range(6)]

@@ -1,6 +1,6 @@
-"""After a false start in which a table is made, one old node reports. Control then fails over, reboots or goes on, and the other old nodes
-come back, or are declared lost. No old table may be denied while they are awaited, the new table must keep serving, and the wait must end.
-Usage: second_roll_call.py none|failover|reboot back|lost|most|stale
+"""Beside an empty catalog and three empty nodes, one old node reports. Control then fails over, reboots or goes on, and the other old nodes
+come back, or are declared lost. No old table may be denied while they are awaited, and the wait must end.
+Usage: empty_catalog_waits_for_no_removed_node.py none|failover|reboot back|lost|most|stale
 With most, all but two come back, and one is declared lost. With stale, the first old node has missed that two others were drained and removed, unless --control is given."""
 from rig.catalogs import *
 FAULT, END = sys.argv[1:3]
@@ -15,7 +15,6 @@ def go():
         return seen
     def waits(when):
         seen = each(lambda t: c.call("DescribeTable", {"TableName": t})[0]); check(when + ": none denied", "ResourceNotFoundException" not in seen.values(), seen)
-        check(when + ": the new table serves", read("fresh") == "ok"); check(when + ": the router is ready", ready(c.routers, 10)); log(waiting(c))
     healthy(c); zone, first = c.nodes[:9:3], c.nodes[8]; others = [n for n in c.nodes[:8] if n not in zone]
     if END == "stale":
         if not CONTROL: kill([first])
@@ -26,7 +25,7 @@ def go():
     for t in names: make(t)
     kill(c.procs)
     for n in zone: shutil.rmtree(n.dir)
-    go_back(c, None); start(zone + c.routers); make("fresh"); time.sleep(4)
+    go_back(c, None); start(zone + c.routers); check("empty nodes are no cluster", not ready(c.routers, 8))
     start([first]); time.sleep(5); waits("one old node")
     if FAULT == "reboot": kill(c.controls); forget_marks(c, c.controls); start(c.controls); time.sleep(6)
     if FAULT == "failover":
@@ -37,7 +36,6 @@ def go():
     answer = c.sure("CreateTable", table("later", parts=1), 30); check("a table can be made", answer[0] == "ok", str(answer)[:400])
     if answer[0] != "ok" and END == "stale":
         log("the way out:", c.cli("declare-lost", c.nodes[9].addr, "--yes"), c.sure("CreateTable", table("last", parts=1), 10)[0])
-    check("the new table serves", read("fresh") == "ok")
     if not gone: seen = each(read); check("old tables serve", set(seen.values()) == {"ok"}, seen)
     log(c.cli("status")[1]); check("no crash", not crashed(c)); return bool(bad)
 main(go)

@@ -1,4 +1,4 @@
-"""If control reboots after a false start, a running router no longer undoes it, and rejects a valid key (P13, P104).
+"""An empty catalog that has heard only empty nodes reboots. A running router must reject no valid key (P13, P104).
 
 A zone with three nodes and control gets new disks while it is cut off. Control reboots, and the router reaches it before the other nodes do.
 --control leaves the reboot out.
