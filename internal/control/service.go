@@ -208,7 +208,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		ack.Nodes = st.NodeListFor(report)
 	})
 	if !admitted {
-		return &wire.NodeReportAck{WantFull: true}, err
+		return &wire.NodeReportAck{WantFull: true, RefillsToBegin: true}, err // it may have lost its disk, so it must not call itself ready yet
 	}
 	ack.Level = uint32(s.level.Level())
 	s.time.hearNode(report, voters, ack)
