@@ -15,7 +15,7 @@ import (
 // maxEscrowRecord bounds the one record that no key pays for. A commit writes it once, however many calls share that.
 const maxEscrowRecord = 256
 
-// tag sets tags for an access key, and returns how many bytes that has written, beside the escrow's record.
+// tag sets tags for an access key, and returns how many bytes that has written.
 func (w *world) tag(by, table string, tags map[string]string) (bytes int, err error) {
 	origin := &wire.Origin{Id: fmt.Append(nil, w.call()), By: by, SignedMs: someDateMs}
 	_, err = Once(w.Controller, w.clock, origin, func() (*wire.Table, error) {
@@ -41,13 +41,12 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 
 	const seconds, callsASecond = 5, 1000
 	const refusalBytes = 200 // its date, which is charged too
-	const escrowBytes = 200  // which refusals rewrite only at a review
 	total, last := 0, ""
 	for i := range seconds * callsASecond {
 		w.clock += time.Second / callsASecond
 		most := refusalBytes
-		if w.clock >= w.nextReview {
-			most += escrowBytes
+		if w.clock >= w.nextReview { // refusals rewrite the escrow only then
+			most += maxEscrowRecord
 		}
 		bytes, err := w.tag("guest", "large", map[string]string{"n": fmt.Sprint(i)})
 		total += bytes

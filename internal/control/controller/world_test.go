@@ -111,9 +111,10 @@ func newWorld(t testing.TB, nodes int) *world {
 
 // found is the operator's command, with the number of nodes or zero.
 func (w *world) found(nodes int) error {
-	defer w.Escrow.TakeReceipt()
 	w.foundings++
-	return Found(w.Controller, w.clock, &wire.Origin{Id: fmt.Append(nil, "found ", w.foundings)}, nodes)
+	err := Found(w.Controller, w.clock, &wire.Origin{Id: fmt.Append(nil, "found ", w.foundings)}, nodes)
+	w.Escrow.TakeReceipt()
+	return err
 }
 
 // failOver replaces the controller with one that knows only what was committed.
