@@ -50,7 +50,8 @@ func (c caller) call(target string, in Fields) (out any, failure string) {
 		target = client.Dynamo + target
 	}
 	body, _ := json.Marshal(in)
-	id := cmp.Or(c.id, rand.Text())
+	token, _ := in["ClientRequestToken"].(string)
+	id := cmp.Or(c.id, token, rand.Text())
 	Check(c.t, workload.Until(Patiently(c.t), func() error {
 		request, _ := http.NewRequest(http.MethodPost, "http://"+c.router, bytes.NewReader(body))
 		c.signer.SignWrite(request.Header, c.router, target, id, body, time.Now().Add(c.skew))
