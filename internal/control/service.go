@@ -429,7 +429,7 @@ func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*
 	}
 	var receipt func() error
 	answer, err := decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
-		defer func() { receipt = st.Keys.Revocations.Receipt() }()
+		defer func() { receipt = st.Revocations.Receipt() }()
 		return controller.Once(st, now, origin,
 			func() (*wire.Empty, error) { return &wire.Empty{}, st.Keys.Revoke(origin.Call, key.Id) },
 			func(*wire.Decision) (*wire.Empty, error) { return &wire.Empty{}, nil })

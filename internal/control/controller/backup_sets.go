@@ -20,12 +20,12 @@ const setsKey = "backup sets"
 type BackupSets struct {
 	record *wire.BackupSetRecord // replaced, never altered
 
-	cuts    *cutNumbers
-	backups *Backups
-	tables  *tableSet
-	strays  *strays
-	levels  *Levels
-	out     *outbox
+	cuts       *cutNumbers
+	backups    *Backups
+	tables     *tableSet
+	strayNames func() []string // of the tables that nodes hold, and the catalog has missed
+	levels     *Levels
+	out        *outbox
 }
 
 func (b *BackupSets) update(change func(*wire.BackupSetRecord)) {
@@ -124,8 +124,8 @@ func (b *BackupSets) Tables() (members []*wire.BackupSetMember) {
 			members = append(members, &wire.BackupSetMember{Table: name, TableId: t.Table.Id})
 		}
 	}
-	for name, all := range b.strays.byName {
-		if b.tables.byName[name] == nil && slices.ContainsFunc(all, func(s *stray) bool { return !s.meta.Hidden() }) {
+	for _, name := range b.strayNames() {
+		if b.tables.byName[name] == nil {
 			members = append(members, &wire.BackupSetMember{Table: name})
 		}
 	}

@@ -47,14 +47,15 @@ type Config struct {
 // A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes
 // each call to its owner, and tells one part what another has learned. Its time starts at zero.
 type Controller struct {
-	Keys       *Keyring
-	Backups    *Backups
-	BackupSets *BackupSets
-	BackupCuts *BackupCuts
-	Limits     *Limits
-	Losses     *Losses
-	Levels     *Levels
-	Escrow     *Escrow
+	Keys        *Keyring
+	Revocations *Revocations
+	Backups     *Backups
+	BackupSets  *BackupSets
+	BackupCuts  *BackupCuts
+	Limits      *Limits
+	Losses      *Losses
+	Levels      *Levels
+	Escrow      *Escrow
 
 	cfg           Config
 	out           *outbox
@@ -139,11 +140,12 @@ func newController(cfg Config) *Controller {
 		record: newEscrowRecord(), held: map[*node]*holding{}, strangers: strangers{}, founding: cfg.Founding, cipher: escrowCipher(cfg.EscrowKey),
 		nodes: s.nodes, roll: s.roll, levels: s.Levels, out: s.out, log: cfg.Log, advanced: s.lifecycle.retrySoon,
 	}
-	s.lifecycle.escrow = s.Escrow
-	s.Keys.Revocations = &Revocations{
+	s.lifecycle.escrow, s.Keys.escrow = s.Escrow, s.Escrow
+	s.Revocations = &Revocations{
 		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},
 		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, escrow: s.Escrow, out: s.out, log: cfg.Log,
 	}
+	s.Keys.revoking = s.Revocations.add
 	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, directories: s.directories}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
@@ -158,13 +160,20 @@ func newController(cfg Config) *Controller {
 		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, directories: s.directories, log: cfg.Log, limits: s.Limits, reconsider: s.reconsider,
 	}
 	s.Escrow.contents = escrowContents{
-		keys: s.Keys, firstKey: cfg.FirstKey, nodes: s.nodes, decisions: s.decisions, tables: s.tables, lifecycle: s.lifecycle, catchUp: s.catchUp, strays: s.strays,
+		keys: s.Keys, revocations: s.Revocations, firstKey: cfg.FirstKey, nodes: s.nodes, decisions: s.decisions, tables: s.tables, lifecycle: s.lifecycle, catchUp: s.catchUp, strays: s.strays,
 		earlier: s.earlier, backups: s.Backups, sets: s.BackupSets, log: cfg.Log,
 	}
-	s.BackupSets.strays = s.strays
+	s.BackupSets.strayNames = s.strays.names
 	s.lifecycle.advanced = s.indexes.consider
 	s.tables.checkFree, s.tables.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
 	return s
+}
+
+// Output is what Flush leaves for the owner to do.
+type Output struct {
+	Plan *Plan // nil unless one is due, and the owner makes them
+	Work
+	Level level.Level // the cluster's, of which others may be told once the records are committed
 }
 
 // Flush does what earlier calls have left, and whatever is due.
@@ -182,7 +191,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 	s.strays.flush(now)
 	s.Escrow.callRoll(now)
 	s.catchUp.flush(now)
-	s.Keys.Revocations.flush(now)
+	s.Revocations.flush(now)
 	if s.nodes.warm(now) {
 		s.preparations.flush(now)
 	}
@@ -191,9 +200,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 	s.indexes.flush(now)
 	s.decisions.flush(now)
 	s.Escrow.flush(now)
-	out := s.out.take()
-	out.Level, out.Plan = s.Levels.current, plan
-	return out
+	return Output{Plan: plan, Level: s.Levels.current, Work: s.out.take()}
 }
 
 // review returns the plan that is to follow it, if any.
@@ -206,7 +213,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.cells.review(now)
 	s.strays.review()
 	s.catchUp.review()
-	s.Keys.Revocations.review()
+	s.Revocations.review()
 	s.Escrow.review(now)
 	s.indexes.review(now)
 	s.leftovers.review(now)

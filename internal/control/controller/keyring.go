@@ -24,11 +24,11 @@ var validPattern = regexp.MustCompile(`^[\w.*-]{1,255}$`)
 
 // A Keyring holds the cluster's access keys.
 type Keyring struct {
-	Revocations *Revocations
-
-	record  *wire.Keyring
-	out     *outbox
-	changes *changelog
+	record   *wire.Keyring
+	out      *outbox
+	changes  *changelog
+	escrow   safekeeping
+	revoking func(*wire.AccessKey) // hears of a key that is about to go
 }
 
 // Create adds a key whose ID, secret and creation time the caller has drawn.
@@ -71,7 +71,7 @@ func (k *Keyring) Revoke(call uint64, id string) error {
 	if !slices.ContainsFunc(rest, (*wire.AccessKey).RulesCluster) {
 		return status.Error(codes.FailedPrecondition, "this is the last key with admin rights on *; create another first")
 	}
-	k.Revocations.add(k.record.Keys[i])
+	k.revoking(k.record.Keys[i])
 	k.record.Keys = rest
 	k.save(call, id)
 	return nil
@@ -80,7 +80,7 @@ func (k *Keyring) Revoke(call uint64, id string) error {
 // Admit rejects a call whose key has been revoked. Its router has checked that too, but may not have heard yet.
 func (k *Keyring) Admit(origin *wire.Origin) error {
 	if origin.Caller != "" && k.index(origin.Caller) < 0 {
-		return cmp.Or(k.Revocations.escrow.CheckCaughtUp(), status.Errorf(codes.Unauthenticated, "the access key %s has been revoked", origin.Caller))
+		return cmp.Or(k.escrow.CheckCaughtUp(), status.Errorf(codes.Unauthenticated, "the access key %s has been revoked", origin.Caller))
 	}
 	return nil
 }

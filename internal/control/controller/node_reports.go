@@ -30,7 +30,7 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 		s.collectTombstones(now, report)
 	}
 	if report.Full {
-		s.Keys.Revocations.hear(n, report.Revocations)
+		s.Revocations.hear(n, report.Revocations)
 		s.Escrow.hear(now, n, report)
 		s.roll.hearOfOthers(now, n, report.Nodes)
 		s.strays.hearOfDropped(now, n, report.LastDropped)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // An Command is an operation for a node. Pass it back to Answer exactly once, unless it sets a directory.
@@ -19,11 +18,9 @@ type callback func(now time.Duration, result *wire.AdminResult)
 
 func succeeded(result *wire.AdminResult) bool { return result.GetStatus() == wire.AdminResult_OK }
 
-// Output is what Flush leaves for the owner to do, in this order.
-type Output struct {
-	Plan        *Plan             // nil unless one is due, and the owner makes them
+// Work is what the parts want the owner to do, in this order.
+type Work struct {
 	Records     map[string][]byte // to commit together; nil deletes
-	Level       level.Level       // the cluster's, of which others may then be told
 	Commands    []Command
 	Settled     []uint64 // tables that have become active, or are gone
 	JobsChanged bool     // a job on a backup has begun, or reached another stage
@@ -85,8 +82,8 @@ func (o *outbox) send(address string, op *wire.AdminOp, then callback) {
 
 func (o *outbox) settle(table uint64) { o.settled = append(o.settled, table) }
 
-func (o *outbox) take() Output {
-	out := Output{Records: make(map[string][]byte, len(o.dirty)), Commands: o.commands, Settled: o.settled, JobsChanged: o.jobsChanged}
+func (o *outbox) take() Work {
+	out := Work{Records: make(map[string][]byte, len(o.dirty)), Commands: o.commands, Settled: o.settled, JobsChanged: o.jobsChanged}
 	for key, m := range o.dirty {
 		if out.Records[key] = nil; m != nil {
 			out.Records[key], _ = m.MarshalVT() // generated code, which can't fail

@@ -74,7 +74,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	}
 	s.Escrow.callRoll(0)
 	s.roll.over = s.roll.sure // one that an earlier controller has finished doesn't begin again
-	s.Keys.Revocations.keepAnAdministrator()
+	s.Revocations.keepAnAdministrator()
 	for _, t := range inOrder(maps.Values(s.tables.byID)) {
 		for p := range t.all() {
 			s.partitions.tellPlacement(p)

@@ -27,7 +27,7 @@ type catchUp struct {
 	tables     *tableSet
 	nodes      *nodeSet
 	roll       *rollCall
-	escrow     *Escrow
+	escrow     safekeeping
 	lifecycle  *lifecycle
 	decisions  *decisions
 	backups    *Backups
@@ -147,7 +147,7 @@ func (c *catchUp) flush(now time.Duration) {
 // onePartitionVouches reports whether the catalog is known to have missed no call since it was last sure of the table.
 // If it has, any one partition may be alone in having logged a change.
 func (c *catchUp) onePartitionVouches(t *table) bool {
-	return c.escrow.caughtUp && t.CurrentFounding >= c.escrow.record.MissedFounding
+	return c.escrow.isCaughtUp() && t.CurrentFounding >= c.escrow.missedFounding()
 }
 
 // heardAll doesn't wait for a partition that can never have a leader again, unless it may have moved to nodes that have yet to report.
@@ -157,7 +157,7 @@ func (c *catchUp) heardAll(t *table, warm bool) bool {
 			return false
 		}
 	}
-	return c.escrow.caughtUp
+	return c.escrow.isCaughtUp()
 }
 
 func (c *catchUp) heard(p *partition) bool {

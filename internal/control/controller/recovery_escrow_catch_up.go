@@ -187,7 +187,7 @@ func (e *Escrow) catchUp(now time.Duration) {
 		e.levels.review(now)
 	}
 	e.contents.catchUp.review()
-	e.contents.keys.Revocations.keepAnAdministrator()
+	e.contents.revocations.keepAnAdministrator()
 }
 
 // CheckCaughtUp must pass before the catalog is changed for a client, or says which access keys there are.
@@ -236,3 +236,7 @@ func (e *Escrow) callRoll(now time.Duration) {
 		e.roll.count(now, true) // the escrow may have named more nodes
 	}
 }
+
+func (e *Escrow) isCaughtUp() bool { return e.caughtUp }
+
+func (e *Escrow) missedFounding() uint64 { return e.record.MissedFounding }

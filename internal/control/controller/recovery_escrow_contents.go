@@ -22,18 +22,19 @@ const (
 
 // escrowContents gathers each part of the escrow from the catalog, and puts back what an old catalog has missed.
 type escrowContents struct {
-	keys      *Keyring
-	firstKey  *wire.AccessKey
-	nodes     *nodeSet
-	decisions *decisions
-	tables    *tableSet
-	lifecycle *lifecycle
-	catchUp   *catchUp
-	strays    *strays
-	earlier   *earlierWrites
-	backups   *Backups
-	sets      *BackupSets
-	log       *slog.Logger
+	keys        *Keyring
+	revocations *Revocations
+	firstKey    *wire.AccessKey
+	nodes       *nodeSet
+	decisions   *decisions
+	tables      *tableSet
+	lifecycle   *lifecycle
+	catchUp     *catchUp
+	strays      *strays
+	earlier     *earlierWrites
+	backups     *Backups
+	sets        *BackupSets
+	log         *slog.Logger
 }
 
 // orderPending takes into a new escrow the changes that were acknowledged below level 4, and are still under way.

@@ -25,7 +25,7 @@ type Revocations struct {
 	firstKey *wire.AccessKey
 	date     func() int64
 	nodes    *nodeSet
-	escrow   *Escrow
+	escrow   safekeeping
 	out      *outbox
 	log      *slog.Logger
 }
@@ -64,7 +64,7 @@ func (r *Revocations) hear(n *node, theirs *wire.Revocations) {
 // keepAnAdministrator falls back on the key in control's secrets. Below level 4, the keys that were made after an old catalog are lost.
 func (r *Revocations) keepAnAdministrator() {
 	switch record := r.keys.record; {
-	case !r.escrow.caughtUp || r.list() == nil || slices.ContainsFunc(record.Keys, (*wire.AccessKey).RulesCluster):
+	case !r.escrow.isCaughtUp() || r.list() == nil || slices.ContainsFunc(record.Keys, (*wire.AccessKey).RulesCluster):
 	case r.list().Has(r.firstKey):
 		r.log.Error("all of this catalog's administrators' keys have been revoked; run heatsink secrets new-key, and restart control with those secrets")
 	default:

@@ -79,7 +79,7 @@ func TestARevocationIsConfirmedOnlyOnceTwoNodesHaveIt(t *testing.T) {
 	w := newWorld(t, 3)
 	w.hosts[0].down, w.hosts[1].down = true, true
 	w.replaceKey("first", "second")
-	receipt := w.Keys.Revocations.Receipt()
+	receipt := w.Revocations.Receipt()
 	w.wantRoutersToGet("second")
 	if w.run(5 * time.Second); status.Code(receipt()) != codes.Unavailable {
 		t.Fatalf("with one node: %v", receipt())
@@ -136,7 +136,7 @@ func TestACatalogWithNoAdministratorDoesNotTakeAFirstKeyThatAnEarlierReleaseRevo
 	if err := w.Keys.Revoke(w.call(), "first"); err != nil {
 		t.Fatal(err)
 	}
-	w.Keys.record.Revocations, w.Keys.Revocations.stale = nil, false // release 0.2 kept no list
+	w.Keys.record.Revocations, w.Revocations.stale = nil, false // release 0.2 kept no list
 	w.round()
 	w.missing(func() { w.replaceKey("second", "third") })
 	w.run(2 * time.Second)

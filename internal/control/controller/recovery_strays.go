@@ -423,3 +423,13 @@ func (ss *strays) adopt(now time.Duration, found *stray) {
 	ss.nodes.resync(t.Directory.Hosts) // what they have reported of it was ignored
 	ss.log.Warn("the catalog had missed a table, and has taken it from its nodes", "table", t.Table.Name)
 }
+
+// names returns those of the strays that aren't global indexes, in no order.
+func (ss *strays) names() (names []string) {
+	for name, all := range ss.byName {
+		if slices.ContainsFunc(all, func(s *stray) bool { return !s.meta.Hidden() }) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -60,7 +60,7 @@ type lifecycle struct {
 	earlier     *earlierWrites
 	leftovers   *leftovers
 	out         *outbox
-	escrow      *Escrow
+	escrow      safekeeping
 	advanced    func(*table) // hears of each table that has been looked at, or is gone
 }
 
@@ -183,7 +183,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 
 // arrived reports whether every partition has got to the table's state, and otherwise asks for what they lack.
 func (l *lifecycle) arrived(now time.Duration, t *table) bool {
-	if !l.escrow.caughtUp || !l.planKept(t) {
+	if !l.escrow.isCaughtUp() || !l.planKept(t) {
 		return false
 	}
 	step, arrived := l.configure, true
