@@ -15,18 +15,13 @@ import (
 // maxEscrowRecord bounds the one record that no key pays for. A commit writes it once, however many calls share that.
 const maxEscrowRecord = 256
 
-// tag sets tags for an access key, and returns how many bytes that has written, beside the escrow's record.
+// tag sets tags for an access key, and returns how many bytes that has written.
 func (w *world) tag(by, table string, tags map[string]string) (bytes int, err error) {
 	origin := &wire.Origin{Id: fmt.Append(nil, w.call()), By: by, SignedMs: someDateMs}
 	_, err = Once(w.Controller, w.clock, origin, func() (*wire.Table, error) {
 		return w.UpdateTable(w.clock, &wire.TableUpdate{Name: table, SetTags: tags})
 	}, nil)
-	records := w.Flush(w.clock).Records
-	if size := len(records[escrowKey]); size > maxEscrowRecord {
-		w.t.Fatalf("the escrow's record has %d bytes", size)
-	}
-	delete(records, escrowKey)
-	for _, value := range records {
+	for _, value := range w.Flush(w.clock).Records {
 		bytes += len(value)
 	}
 	return bytes, err
@@ -49,11 +44,15 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 	total, last := 0, ""
 	for i := range seconds * callsASecond {
 		w.clock += time.Second / callsASecond
+		most := refusalBytes
+		if w.clock >= w.nextReview { // refusals rewrite the escrow only then
+			most += maxEscrowRecord
+		}
 		bytes, err := w.tag("guest", "large", map[string]string{"n": fmt.Sprint(i)})
 		total += bytes
 		if err == nil {
 			last = fmt.Sprint(i)
-		} else if status.Code(err) != codes.ResourceExhausted || bytes > refusalBytes || w.tables.byName["large"].Table.Tags["n"] != last {
+		} else if status.Code(err) != codes.ResourceExhausted || bytes > most || w.tables.byName["large"].Table.Tags["n"] != last {
 			t.Fatalf("call %d wrote %d bytes, and was answered: %v", i, bytes, err)
 		}
 	}
