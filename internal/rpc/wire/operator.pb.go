@@ -23,6 +23,50 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FoundRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         uint32                 `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"` // how many the cluster has, or zero if the operator hasn't said
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundRequest) Reset() {
+	*x = FoundRequest{}
+	mi := &file_operator_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundRequest) ProtoMessage() {}
+
+func (x *FoundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
+func (*FoundRequest) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FoundRequest) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
 type Trust struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EvenIfOld     bool                   `protobuf:"varint,1,opt,name=even_if_old,json=evenIfOld,proto3" json:"even_if_old,omitempty"` // the operator has named this process, and accepts the loss of whatever its disk lacks
@@ -32,7 +76,7 @@ type Trust struct {
 
 func (x *Trust) Reset() {
 	*x = Trust{}
-	mi := &file_operator_proto_msgTypes[0]
+	mi := &file_operator_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +88,7 @@ func (x *Trust) String() string {
 func (*Trust) ProtoMessage() {}
 
 func (x *Trust) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[0]
+	mi := &file_operator_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +101,7 @@ func (x *Trust) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trust.ProtoReflect.Descriptor instead.
 func (*Trust) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{0}
+	return file_operator_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Trust) GetEvenIfOld() bool {
@@ -87,7 +131,7 @@ type DiskTrusted struct {
 
 func (x *DiskTrusted) Reset() {
 	*x = DiskTrusted{}
-	mi := &file_operator_proto_msgTypes[1]
+	mi := &file_operator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +143,7 @@ func (x *DiskTrusted) String() string {
 func (*DiskTrusted) ProtoMessage() {}
 
 func (x *DiskTrusted) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[1]
+	mi := &file_operator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +156,7 @@ func (x *DiskTrusted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskTrusted.ProtoReflect.Descriptor instead.
 func (*DiskTrusted) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{1}
+	return file_operator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DiskTrusted) GetWasWaiting() bool {
@@ -209,7 +253,7 @@ type LockOrders struct {
 
 func (x *LockOrders) Reset() {
 	*x = LockOrders{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +265,7 @@ func (x *LockOrders) String() string {
 func (*LockOrders) ProtoMessage() {}
 
 func (x *LockOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +278,7 @@ func (x *LockOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockOrders.ProtoReflect.Descriptor instead.
 func (*LockOrders) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LockOrders) GetCommit() []uint64 {
@@ -260,7 +304,7 @@ type OrphanedLocks struct {
 
 func (x *OrphanedLocks) Reset() {
 	*x = OrphanedLocks{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +316,7 @@ func (x *OrphanedLocks) String() string {
 func (*OrphanedLocks) ProtoMessage() {}
 
 func (x *OrphanedLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +329,7 @@ func (x *OrphanedLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrphanedLocks.ProtoReflect.Descriptor instead.
 func (*OrphanedLocks) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OrphanedLocks) GetLocks() []*OrphanedLock {
@@ -307,7 +351,7 @@ type OrphanedLock struct {
 
 func (x *OrphanedLock) Reset() {
 	*x = OrphanedLock{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +363,7 @@ func (x *OrphanedLock) String() string {
 func (*OrphanedLock) ProtoMessage() {}
 
 func (x *OrphanedLock) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +376,7 @@ func (x *OrphanedLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrphanedLock.ProtoReflect.Descriptor instead.
 func (*OrphanedLock) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OrphanedLock) GetAttempt() uint64 {
@@ -367,7 +411,7 @@ type SalvageOrders struct {
 
 func (x *SalvageOrders) Reset() {
 	*x = SalvageOrders{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +423,7 @@ func (x *SalvageOrders) String() string {
 func (*SalvageOrders) ProtoMessage() {}
 
 func (x *SalvageOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +436,7 @@ func (x *SalvageOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageOrders.ProtoReflect.Descriptor instead.
 func (*SalvageOrders) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SalvageOrders) GetChoose() []string {
@@ -428,7 +472,7 @@ type LostPartitions struct {
 
 func (x *LostPartitions) Reset() {
 	*x = LostPartitions{}
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +484,7 @@ func (x *LostPartitions) String() string {
 func (*LostPartitions) ProtoMessage() {}
 
 func (x *LostPartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +497,7 @@ func (x *LostPartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPartitions.ProtoReflect.Descriptor instead.
 func (*LostPartitions) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{6}
+	return file_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LostPartitions) GetPartitions() []*LostPartition {
@@ -501,7 +545,7 @@ type LostPartition struct {
 
 func (x *LostPartition) Reset() {
 	*x = LostPartition{}
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +557,7 @@ func (x *LostPartition) String() string {
 func (*LostPartition) ProtoMessage() {}
 
 func (x *LostPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +570,7 @@ func (x *LostPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPartition.ProtoReflect.Descriptor instead.
 func (*LostPartition) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{7}
+	return file_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LostPartition) GetTable() string {
@@ -596,7 +640,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +652,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +665,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{8}
+	return file_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogQuestion) GetLost() *Descriptor {
@@ -658,7 +702,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +714,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +727,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{9}
+	return file_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogPage) GetLog() *HeldLog {
@@ -735,7 +779,7 @@ type LoggedWrite struct {
 
 func (x *LoggedWrite) Reset() {
 	*x = LoggedWrite{}
-	mi := &file_operator_proto_msgTypes[10]
+	mi := &file_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +791,7 @@ func (x *LoggedWrite) String() string {
 func (*LoggedWrite) ProtoMessage() {}
 
 func (x *LoggedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[10]
+	mi := &file_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +804,7 @@ func (x *LoggedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedWrite.ProtoReflect.Descriptor instead.
 func (*LoggedWrite) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{10}
+	return file_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LoggedWrite) GetIndex() uint64 {
@@ -852,7 +896,9 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"'\n" +
+	"node.proto\x1a\x0fpartition.proto\"$\n" +
+	"\fFoundRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\rR\x05nodes\"'\n" +
 	"\x05Trust\x12\x1e\n" +
 	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xfe\x02\n" +
 	"\vDiskTrusted\x12\x1f\n" +
@@ -931,8 +977,9 @@ const file_operator_proto_rawDesc = "" +
 	"\acancels\x18\v \x03(\x06R\acancels\x12\x1e\n" +
 	"\n" +
 	"unkeepable\x18\f \x01(\bR\n" +
-	"unkeepable2\xa0\x04\n" +
-	"\bOperator\x129\n" +
+	"unkeepable2\xd8\x04\n" +
+	"\bOperator\x126\n" +
+	"\x05Found\x12\x19.heatsink.v1.FoundRequest\x1a\x12.heatsink.v1.Empty\x129\n" +
 	"\tTrustDisk\x12\x12.heatsink.v1.Trust\x1a\x18.heatsink.v1.DiskTrusted\x12:\n" +
 	"\n" +
 	"AssessDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrusted\x12B\n" +
@@ -955,65 +1002,68 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_operator_proto_goTypes = []any{
-	(*Trust)(nil),              // 0: heatsink.v1.Trust
-	(*DiskTrusted)(nil),        // 1: heatsink.v1.DiskTrusted
-	(*LockOrders)(nil),         // 2: heatsink.v1.LockOrders
-	(*OrphanedLocks)(nil),      // 3: heatsink.v1.OrphanedLocks
-	(*OrphanedLock)(nil),       // 4: heatsink.v1.OrphanedLock
-	(*SalvageOrders)(nil),      // 5: heatsink.v1.SalvageOrders
-	(*LostPartitions)(nil),     // 6: heatsink.v1.LostPartitions
-	(*LostPartition)(nil),      // 7: heatsink.v1.LostPartition
-	(*LogQuestion)(nil),        // 8: heatsink.v1.LogQuestion
-	(*LogPage)(nil),            // 9: heatsink.v1.LogPage
-	(*LoggedWrite)(nil),        // 10: heatsink.v1.LoggedWrite
-	nil,                        // 11: heatsink.v1.LostPartitions.RoutersEntry
-	nil,                        // 12: heatsink.v1.LostPartitions.TablesEntry
-	(*Descriptor)(nil),         // 13: heatsink.v1.Descriptor
-	(*LogVerdict)(nil),         // 14: heatsink.v1.LogVerdict
-	(*PartitionState)(nil),     // 15: heatsink.v1.PartitionState
-	(*HeldLog)(nil),            // 16: heatsink.v1.HeldLog
-	(*Table)(nil),              // 17: heatsink.v1.Table
-	(*Empty)(nil),              // 18: heatsink.v1.Empty
-	(*ComparisonOrder)(nil),    // 19: heatsink.v1.ComparisonOrder
-	(*DisputedRange)(nil),      // 20: heatsink.v1.DisputedRange
-	(*Choices)(nil),            // 21: heatsink.v1.Choices
-	(*ComparisonProgress)(nil), // 22: heatsink.v1.ComparisonProgress
-	(*DisputePage)(nil),        // 23: heatsink.v1.DisputePage
+	(*FoundRequest)(nil),       // 0: heatsink.v1.FoundRequest
+	(*Trust)(nil),              // 1: heatsink.v1.Trust
+	(*DiskTrusted)(nil),        // 2: heatsink.v1.DiskTrusted
+	(*LockOrders)(nil),         // 3: heatsink.v1.LockOrders
+	(*OrphanedLocks)(nil),      // 4: heatsink.v1.OrphanedLocks
+	(*OrphanedLock)(nil),       // 5: heatsink.v1.OrphanedLock
+	(*SalvageOrders)(nil),      // 6: heatsink.v1.SalvageOrders
+	(*LostPartitions)(nil),     // 7: heatsink.v1.LostPartitions
+	(*LostPartition)(nil),      // 8: heatsink.v1.LostPartition
+	(*LogQuestion)(nil),        // 9: heatsink.v1.LogQuestion
+	(*LogPage)(nil),            // 10: heatsink.v1.LogPage
+	(*LoggedWrite)(nil),        // 11: heatsink.v1.LoggedWrite
+	nil,                        // 12: heatsink.v1.LostPartitions.RoutersEntry
+	nil,                        // 13: heatsink.v1.LostPartitions.TablesEntry
+	(*Descriptor)(nil),         // 14: heatsink.v1.Descriptor
+	(*LogVerdict)(nil),         // 15: heatsink.v1.LogVerdict
+	(*PartitionState)(nil),     // 16: heatsink.v1.PartitionState
+	(*HeldLog)(nil),            // 17: heatsink.v1.HeldLog
+	(*Table)(nil),              // 18: heatsink.v1.Table
+	(*Empty)(nil),              // 19: heatsink.v1.Empty
+	(*ComparisonOrder)(nil),    // 20: heatsink.v1.ComparisonOrder
+	(*DisputedRange)(nil),      // 21: heatsink.v1.DisputedRange
+	(*Choices)(nil),            // 22: heatsink.v1.Choices
+	(*ComparisonProgress)(nil), // 23: heatsink.v1.ComparisonProgress
+	(*DisputePage)(nil),        // 24: heatsink.v1.DisputePage
 }
 var file_operator_proto_depIdxs = []int32{
-	4,  // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
-	7,  // 1: heatsink.v1.SalvageOrders.approved:type_name -> heatsink.v1.LostPartition
-	7,  // 2: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
-	11, // 3: heatsink.v1.LostPartitions.routers:type_name -> heatsink.v1.LostPartitions.RoutersEntry
-	12, // 4: heatsink.v1.LostPartitions.tables:type_name -> heatsink.v1.LostPartitions.TablesEntry
-	13, // 5: heatsink.v1.LostPartition.desc:type_name -> heatsink.v1.Descriptor
-	14, // 6: heatsink.v1.LostPartition.verdicts:type_name -> heatsink.v1.LogVerdict
-	13, // 7: heatsink.v1.LogQuestion.lost:type_name -> heatsink.v1.Descriptor
-	15, // 8: heatsink.v1.LogQuestion.resume:type_name -> heatsink.v1.PartitionState
-	16, // 9: heatsink.v1.LogPage.log:type_name -> heatsink.v1.HeldLog
-	10, // 10: heatsink.v1.LogPage.writes:type_name -> heatsink.v1.LoggedWrite
-	15, // 11: heatsink.v1.LogPage.resume:type_name -> heatsink.v1.PartitionState
-	17, // 12: heatsink.v1.LostPartitions.TablesEntry.value:type_name -> heatsink.v1.Table
-	0,  // 13: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
-	18, // 14: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
-	2,  // 15: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
-	19, // 16: heatsink.v1.Operator.CompareReplicas:input_type -> heatsink.v1.ComparisonOrder
-	20, // 17: heatsink.v1.Operator.ListDisputes:input_type -> heatsink.v1.DisputedRange
-	21, // 18: heatsink.v1.Operator.ChooseCopies:input_type -> heatsink.v1.Choices
-	5,  // 19: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
-	8,  // 20: heatsink.v1.Operator.ReviewLog:input_type -> heatsink.v1.LogQuestion
-	1,  // 21: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
-	1,  // 22: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
-	3,  // 23: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
-	22, // 24: heatsink.v1.Operator.CompareReplicas:output_type -> heatsink.v1.ComparisonProgress
-	23, // 25: heatsink.v1.Operator.ListDisputes:output_type -> heatsink.v1.DisputePage
-	21, // 26: heatsink.v1.Operator.ChooseCopies:output_type -> heatsink.v1.Choices
-	6,  // 27: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
-	9,  // 28: heatsink.v1.Operator.ReviewLog:output_type -> heatsink.v1.LogPage
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
+	5,  // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
+	8,  // 1: heatsink.v1.SalvageOrders.approved:type_name -> heatsink.v1.LostPartition
+	8,  // 2: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
+	12, // 3: heatsink.v1.LostPartitions.routers:type_name -> heatsink.v1.LostPartitions.RoutersEntry
+	13, // 4: heatsink.v1.LostPartitions.tables:type_name -> heatsink.v1.LostPartitions.TablesEntry
+	14, // 5: heatsink.v1.LostPartition.desc:type_name -> heatsink.v1.Descriptor
+	15, // 6: heatsink.v1.LostPartition.verdicts:type_name -> heatsink.v1.LogVerdict
+	14, // 7: heatsink.v1.LogQuestion.lost:type_name -> heatsink.v1.Descriptor
+	16, // 8: heatsink.v1.LogQuestion.resume:type_name -> heatsink.v1.PartitionState
+	17, // 9: heatsink.v1.LogPage.log:type_name -> heatsink.v1.HeldLog
+	11, // 10: heatsink.v1.LogPage.writes:type_name -> heatsink.v1.LoggedWrite
+	16, // 11: heatsink.v1.LogPage.resume:type_name -> heatsink.v1.PartitionState
+	18, // 12: heatsink.v1.LostPartitions.TablesEntry.value:type_name -> heatsink.v1.Table
+	0,  // 13: heatsink.v1.Operator.Found:input_type -> heatsink.v1.FoundRequest
+	1,  // 14: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
+	19, // 15: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
+	3,  // 16: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
+	20, // 17: heatsink.v1.Operator.CompareReplicas:input_type -> heatsink.v1.ComparisonOrder
+	21, // 18: heatsink.v1.Operator.ListDisputes:input_type -> heatsink.v1.DisputedRange
+	22, // 19: heatsink.v1.Operator.ChooseCopies:input_type -> heatsink.v1.Choices
+	6,  // 20: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
+	9,  // 21: heatsink.v1.Operator.ReviewLog:input_type -> heatsink.v1.LogQuestion
+	19, // 22: heatsink.v1.Operator.Found:output_type -> heatsink.v1.Empty
+	2,  // 23: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
+	2,  // 24: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
+	4,  // 25: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
+	23, // 26: heatsink.v1.Operator.CompareReplicas:output_type -> heatsink.v1.ComparisonProgress
+	24, // 27: heatsink.v1.Operator.ListDisputes:output_type -> heatsink.v1.DisputePage
+	22, // 28: heatsink.v1.Operator.ChooseCopies:output_type -> heatsink.v1.Choices
+	7,  // 29: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
+	10, // 30: heatsink.v1.Operator.ReviewLog:output_type -> heatsink.v1.LogPage
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -1034,7 +1084,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
