@@ -36,8 +36,8 @@ const (
 )
 
 var (
-	errNoProgress       = errors.New("the snapshot stopped making progress")
-	errSenderGone       = errors.New("the snapshot's sender has restarted, or is out of touch")
+	errNoProgress = errors.New("the snapshot stopped making progress")
+	errSenderGone = errors.New("the snapshot's sender has restarted, or is out of touch")
 )
 
 // snapshots moves partitions between nodes, each on its own connection, at the pace of background work.
