@@ -49,7 +49,7 @@ On real processes, in the trial above with `--grace 5s`, on four cores of a busy
 | Before, one run here and three when it was found | 0 |
 | Trial patches of 1 or 2 alone, one run each | 0 |
 | Both, one run | 415 |
-REALROWS
+| After, three runs | all, in 26, 27 and 28 s |
 
 In placement's model, where a step takes a second and a refill never ends, a dead node's 500 replicas take:
 
@@ -76,3 +76,4 @@ The simulation is too small to show the first cause, and with surplus offers ref
 - A zone of one node gains nothing from dealing out.
 - At 225 GB and 20 nodes a zone, a replaced disk's partitions should have three replicas again in about 12 minutes, like a dead node's. That is calculated, and was not run.
 - A transfer that has begun is never interrupted. So a more endangered partition can wait for one to end.
+- The simulation's usual seeds have too few partitions for a refill to be dealt out. In one trial with every refill dealt out at once, 440 seeds made 159 attempts at a swap. One seed broke a promise, of a bystander's wait, before any disk was emptied, and does so without these changes too.
