@@ -78,6 +78,8 @@ A design review of `539f7ade` listed these, and this page had omitted most of th
 | commit | what was eased | now |
 |---|---|---|
 | `303db248` | A bound on the bytes that one key has control write left out the escrow's record | **Bounded, but not restored.** With that record, a refused call writes 376 bytes, where 200 are allowed. No key is charged for it, since a commit writes it once for all its calls, and the test commits after each call. The test now fails if that record exceeds 256 bytes, so no byte goes unchecked. |
+| `d1fcdd12` | A test of revocations waited 4 s for the keys, not 2 | **The wait stays, and the test is stricter.** One node is down, and an old catalog rightly gives it 3 s to report. The test now checks every 100 ms that no router could get the revoked key, where it checked only at the start and the end. |
+| `0d4b7804`, `f2a7798f` | Five set-ups had three new nodes, not two | **One is restored, and the others have gone.** The roll call's test runs with two and with three. The rest were of false starts, which [founding](founding.md) has ended: no number of empty nodes passes for a new cluster. |
 | `61c10b75` | Clocks that all started behind are believed only on an operator's word | **Confirmed.** The product changed: after every machine has rebooted, believing the clocks could expire live items. The old demand is kept, with a power cut in place of a restart that lost every mark, and must fail for F97. The new test makes the same two checks of the date. |
 | `aaada511`, `47148f94` | A salvage test could lose the last write | **Restored.** A salvage now lists doubtful writes, and the test keeps them. It makes no spare write, doesn't pause, and counts every item again. |
 | `5c0ddc6c` | A transaction of 60 items became one of 40, and the test then left with the fix that was undone | **Restored**, marked for H165. All five sizes that it ever demanded, or marked, are refused at every attempt: 1 × 3 × 300 KB, 1 × 60 × 25, 2 × 2 × 300, 2 × 24 × 25 and 2 × 40 × 25. Each has its own mark, so mending any one shows. |

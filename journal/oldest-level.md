@@ -27,9 +27,16 @@ A cluster with no level takes the newest that its members support, as a new one 
 
 A process that has level 4 doesn't stop for them. It has met a straggler, or an old catalog, and those rise when they hear of it.
 
+## Two wrong turns
+
+Both showed when a new control process was started among running ones of 0.3, and happened to be elected.
+
+- We had deleted the rule that counts 0.3's silence as agreement in the comparison of catalogs, since it served only beside 0.3. The new process then stayed elected without serving, so it heard no report and never stopped. Control was down for as long as the test waited, in one run of six. The rule is back.
+- With its gate gone, the escrow wrote its record before any member had reported, and 0.3 stops on a record that it doesn't know. A catalog with no keepers now writes it only once it has a level.
+
 ## What else was weighed
 
-All of this was reasoned, and none was built.
+None of these was built.
 
 - **Raising the wire version**, which is how 0.2 is kept out. But 0.4 has one version at both of its levels.
 - **Asking control before opening the folder.** A node would then wait for control, and control may be waiting for its nodes. It would gain little: a node that joins until its first report writes nothing that 0.4 can't read.

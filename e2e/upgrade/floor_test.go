@@ -23,7 +23,11 @@ func TestNoProcessJoinsARunningClusterOfRelease03(t *testing.T) {
 				m.Argv[0] = s.newer
 				Check(t, ms.Up(m))
 				s.wantStopSaying(m, `upgrade it to release 0.4 and run "heatsink upgrade --finish"`)
-				Check(t, s.up(Patiently(t), last, m))
+				if role == cluster.Control { // its peers must still be able to read the catalog
+					Check(t, s.up(Patiently(t), s.older, m))
+				} else {
+					Check(t, s.up(Patiently(t), last, m))
+				}
 				ms.Pardon(m)
 				Check(t, EveryRouterWrites(Patiently(t), s.Rig))
 			}

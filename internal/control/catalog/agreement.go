@@ -89,7 +89,11 @@ func (m *Member) commonSummary(ctx context.Context, own *wire.CatalogSummary) *w
 			continue
 		}
 		go func() {
-			s, _ := wire.NewCatalogClient(conn).Summarize(ctx, &wire.Empty{}) // one that doesn't answer has no vote
+			s, err := wire.NewCatalogClient(conn).Summarize(ctx, &wire.Empty{})
+			// Release 0.3 can't say. Without its vote this process would stay elected, and never hear the report that stops it (package level).
+			if status.Code(err) == codes.Unimplemented {
+				s = own
+			}
 			answers <- s
 		}()
 	}

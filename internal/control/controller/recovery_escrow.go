@@ -96,7 +96,8 @@ func (e *Escrow) review(now time.Duration) {
 }
 
 func (e *Escrow) flush(now time.Duration) {
-	if !e.caughtUp {
+	// Until there is a level, the other control processes may be running release 0.3, which would stop on the escrow's record.
+	if !e.caughtUp || e.levels.current == 0 && len(e.record.Keepers.Present) == 0 {
 		return
 	}
 	if e.outdated || e.next != nil {

@@ -58,7 +58,11 @@ func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
 		if empty && c.of03 {
 			w.Escrow.Trust()
 		}
-		w.run(silence + time.Second)
+		for range (silence + time.Second) / (100 * time.Millisecond) { // it waits for the node that is down
+			if w.run(100 * time.Millisecond); w.Escrow.CheckCaughtUp() == nil && w.Keys.index("stolen") >= 0 {
+				t.Fatalf("after %v, a router would be given the revoked key", w.clock)
+			}
+		}
 		if c.of03 {
 			w.wantRoutersToGet()
 		} else {

@@ -25,17 +25,19 @@ func TestAnEmptyCatalogWaitsForNodesHoweverLongTheyTake(t *testing.T) {
 }
 
 func TestNewNodesThatReportFirstDoNotEndTheRollCall(t *testing.T) {
-	w := newWorld(t, 3)
-	was, holders := w.activeTable("players", 1), w.hosts
-	setDown(true, holders...)
-	w.goBack(map[string][]byte{})
-	w.join(3)
-	setDown(false, holders[0])
-	w.run(time.Minute)
-	w.wantNoWordOn("other")
-	setDown(false, holders...)
-	w.run(5 * time.Second)
-	w.wantSameTable(was)
+	for _, newNodes := range []int{2, 3} {
+		w := newWorld(t, 3)
+		was, holders := w.activeTable("players", 1), w.hosts
+		setDown(true, holders...)
+		w.goBack(map[string][]byte{})
+		w.join(newNodes)
+		setDown(false, holders[0])
+		w.run(time.Minute)
+		w.wantNoWordOn("other")
+		setDown(false, holders...)
+		w.run(5 * time.Second)
+		w.wantSameTable(was)
+	}
 }
 
 func TestNewNodesThatReportFirstDoNotEndTheRollCallOfAClusterWithNoEscrow(t *testing.T) {
