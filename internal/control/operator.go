@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -67,6 +68,10 @@ func (s *service) Found(ctx context.Context, request *wire.FoundRequest) (*wire.
 // SalvageTables is for the elected process.
 func (s *service) SalvageTables(ctx context.Context, orders *wire.SalvageOrders) (*wire.LostPartitions, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.LostPartitions, error) {
-		return st.Losses.Salvage(now, orders)
+		lost, err := st.Losses.Salvage(now, orders)
+		if status.Code(err) == codes.Unavailable { // lost disks are often keepers' too, and that wait has its own remedy
+			err = cmp.Or(st.Escrow.CheckCaughtUp(), err)
+		}
+		return lost, err
 	})
 }

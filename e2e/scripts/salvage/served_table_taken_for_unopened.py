@@ -10,6 +10,9 @@ def run():
     for n in ["c0", *lost]: c.reboot(n)
     time.sleep(10); log("the table is", outcome(c, "DescribeTable", _t=0, TableName="scores").split('"TableStatus": ')[-1][:11], "and a read gets", (read := outcome(c, "GetItem", _t=0, TableName="scores", Key=items[0]))[:80])
     if len(lost) > 1:
+        # They were most of the escrow's keepers, so control waits for an operator, and must say so.
+        said = c.cli("salvage", "--secrets", "secrets", c.addr["n2"], "--accept-loss", "scores", "--keep", t=20); assert said[0] != 0 and "trust-disks" in said[1], said
+        log(c.insist("trust-disks", "--secrets", "secrets", c.addr["c0"], "--yes"))
         try: log(c.insist("salvage", "--secrets", "secrets", c.addr["n2"], "--accept-loss", "scores", "--keep", t=10))
         except RuntimeError as e: log(e); log(c.cli("backup-all", t=10)); assert "never opened" in str(e); return True
     else: c.start("n1"); time.sleep(10); log("with the node back, it is", c.desc("scores")["TableStatus"])
