@@ -36,7 +36,7 @@ The marked scripts now run in `.ci/run`, as the part `marked`. They took 18 to 8
 |---|---|
 | List tests by name | Every slow test of an open bug would need a line, and a listed test could skip for any other reason, such as a lack of root. |
 | Allow skips only through one helper | Only reasoned. The runner would still have to read the output, to catch the others. |
-| **List patterns of part, test and reason** (chosen) | `.ci/skips` has 13 lines. The runner reads `go test -v`, so it sees subtests too, and drops the messages of those that passed. |
+| **List patterns of part, test and reason** (chosen) | `.ci/skips` began with 13 lines. The runner reads `go test -v`, so it sees subtests too, and drops the messages of those that passed. |
 
 Three lines allow any test that gives their reason, so a skip that copies one of those word for word would pass. Skips inside a marked test's subtests aren't seen, since they are only quoted.
 

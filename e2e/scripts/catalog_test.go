@@ -37,3 +37,11 @@ func TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog(t *testing.T) {
 func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {
 	check(t, "case-revoked-key", "--promise", "59")
 }
+
+func TestOneOldNodeLetsAnEmptyCatalogDenyNothing(t *testing.T) {
+	replay(t, "catalog/empty_catalog_hears_one_old_node.py")
+}
+
+func TestARunningRouterRejectsNoKeyBesideAnEmptyCatalogAndEmptyNodes(t *testing.T) {
+	replay(t, "catalog/running_router_believes_a_new_cluster.py")
+}

@@ -37,7 +37,7 @@ It can't record a bar, so an attempt that was held up could write to it once it 
 
 **Cost.** Such a rejection asks control twice. Past 1,024 writes for one name, the older half is replaced by its latest date, so the new table then refuses slow clocks until they pass that.
 
-**Tests.** `TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated`, and `rejected_writes_test.go` in the controller. In `e2e/scripts/retries/write_rejected_before_its_table_is_stored.py` a put, a batch and a transaction were all stored before, and none is now.
+**Tests.** `TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated`, and `rejected_writes_test.go` in the controller. In `experiments/refusals/rejected_before_its_table.py` (at `539f7ade`) a put, a batch and a transaction were all stored before, and none is now.
 
 ## A key that doesn't fit
 

@@ -11,10 +11,6 @@ def start(procs):
 def ready(procs, secs=60): return until(lambda: all(p.get("/readyz")[0] == 200 for p in procs), secs)
 def healthy(c): assert until(lambda: c.cli("status", "--check")[0] == 0, 90), c.cli("status")
 
-def copy_catalog(c, name="old"):
-    for p in c.controls: p.sig(signal.SIGSTOP)
-    for p in c.controls: sh(f"rm -rf {p.dir}-{name}; cp -a --sparse=always {p.dir} {p.dir}-{name}")
-    for p in c.controls: p.sig(signal.SIGCONT)
 def go_back(c, name="old", meanwhile=lambda: None):
     """Restarts control on a copy, on empty folders (None), or on its own ("same")."""
     kill(c.controls)

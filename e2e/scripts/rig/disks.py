@@ -41,17 +41,12 @@ class Proc:
     def alive(s): return s.p is not None and s.p.poll() is None
     def stop(s, sig=signal.SIGKILL):
         if s.alive(): s.p.send_signal(sig); s.p.wait(40)
-    def power_cut(s, chance=0.5):
-        if s.alive(): s.p.send_signal(signal.SIGKILL)
-        s.disk.do("cut", name="cut", chance=chance)
-        s.p.wait(40); s.disk.do("restore", name="cut"); s.forget_mark()
     def forget_mark(s): shutil.rmtree(s.marks, ignore_errors=True)
     def log(s): return s.c.logs(s.name)
     def grep(s, pattern): return [l.replace(s.c.dir, "") for l in s.log().splitlines() if re.search(pattern, l)]
     def get(s, path): return probe(s.metrics, path, 3)
     def ready(s): return s.get("/readyz")[0] == 200
     def files(s, ext): return sorted(s.dir + "/data/" + f for f in os.listdir(s.dir + "/data") if re.search(ext, f))
-    def set_aside(s): return [f for f in os.listdir(s.dir) if f.startswith("damaged-")]
 
 class Cluster(ByHand):
     def __init__(s): s.procs, s.nodes, s.mounts = [], [], []; super().__init__()

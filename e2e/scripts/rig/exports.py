@@ -2,14 +2,6 @@
 import gzip, json, os, subprocess
 
 
-def write_export(cluster, name, items, tail=""):
-    folder = os.path.join(cluster.dir, name)
-    os.makedirs(folder, exist_ok=True)
-    with open(os.path.join(folder, "items.json.gz"), "wb") as f:
-        f.write(gzip.compress(("".join(json.dumps({"Item": i}) + "\n" for i in items) + tail).encode(), mtime=0))
-    return folder
-
-
 def command(cluster, *words, patience=40):
     """Returns the exit status, which is None if it was still running, and what it printed."""
     try:

@@ -46,10 +46,6 @@ class Site(Cluster):
         for n in nodes:
             shutil.rmtree(flag(n, "--dir"))
 
-    def declare_lost(self, *nodes):
-        for n in nodes:
-            until("the node is lost", lambda: "is lost" in self.cli("declare-lost", "--yes", n["address"]))
-
     def salvage(self, table, *choice):
         until("the table is salvaged", lambda: "Salvaged" in self.direct("salvage", "--accept-loss", table, "--doubts", self.dir + "/doubts", *choice))
 
