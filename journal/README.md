@@ -72,6 +72,7 @@ wrong answers don't suffer from that. Latencies do.
 - [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on
 - [refilling](refilling.md): what really limited a refill, and why a follower may send a snapshot
+- [repairs-side-by-side](repairs-side-by-side.md): a refill holds up no other repair, and a long one is dealt out over its zone
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [checking-every-throttle](checking-every-throttle.md): asking the leader before any write is throttled, and what that costs bystanders
@@ -93,6 +94,7 @@ wrong answers don't suffer from that. Latencies do.
 - [protocol](protocol.md), [routing](routing.md)
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
 - [escrow](escrow.md): a few nodes keep what no partition logs, so that an old catalog gets it back
+- [founding](founding.md): an operator founds a cluster, once, so that empty machines never pass for a new one
 - [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
 - [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know

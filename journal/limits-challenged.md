@@ -10,7 +10,7 @@ It looked for a design that ends the case with bounded memory, no reliance on wa
 |---|---|---|
 | [K8](#k8) | stands | the advice, which came too late for a running process |
 | [K32](#k32) | stands | it is wider than was said: a stock SDK can meet it, with no delay on the way |
-| [D52](#d52) | fell in part | an SDK's count now decides at any date, at the same leader |
+| [D52](#d52) | fell in part | an SDK's count must decide at any date |
 | [D124](#d124) | stands | nothing |
 | [K20](#k20) | stands | "no stock SDK does" was too strong, which led to [D390](bugs/d390-clones-share-request-ids.md) |
 | [K21](#k21) | stands, as a difference from DynamoDB | the advice |
@@ -51,17 +51,16 @@ The issue named an attempt that is both signed late and delayed. The delay isn't
 
 *Behind a proxy that hides hang-ups, a throttled write's earlier attempt can still be stored.*
 
-**What fell.** Under an SDK's own ID, the count shows which attempt is the earlier, but it was ignored if that one was dated over 2 s after its retry. That takes no clock being set: SDKs correct a fast clock by the dates of answers. The new test stored such a write before the change. A leader's memory is searched by ID, so it now goes by the count alone.
+**What fell.** Under an SDK's own ID, the count shows which attempt is the earlier, but it was ignored if that one was dated over 2 s after its retry. That takes no clock being set: SDKs correct a fast clock by the dates of answers. A test on the shard's stage stored such a write.
+We built a fix in the leader's memory alone. It passed that test, but still stored the write after a failover, and was dropped for [one that files each retry's denial by its ID](bugs/d51-an-attempt-that-was-given-up.md).
 
 | tried, for the rest | why not |
 |---|---|
-| Search the disk's denials at any date too | They are filed by key and date. For half an hour after a storm, each write to that key would read up to 1.2 MB of them |
-| File each retry's denial by its ID | That would end case 1 for SDKs' IDs. But a storm would write a record for each refusal, where it now writes one for each key and entry, and bystanders share that disk |
 | Serve no ID again once it has been throttled | A refusal must be retryable |
 | Refuse whatever is dated before the newest dropped denial | A hot key would then shut out neighbours whose clocks are slow |
 | Keep that date for each key | A table that is over its budget throttles any number of keys, so the room has no bound |
 
-The second is a choice, and the others break a promise. The bound of 65,536 is weaker than it was, since first attempts now leave denials too.
+Each breaks a promise. The bound of 65,536 is weaker than it was, since first attempts now leave denials too.
 
 ## D124
 

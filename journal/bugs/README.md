@@ -63,7 +63,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D41](d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](../catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
 | [D43](d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
-| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | fixed, but for a limit |
+| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
 | [D53, D54](../retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](../retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [Unknown on a slow disk](writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
@@ -243,7 +243,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D196](d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |
 | [D197](d197-false-start-destroys-the-keys.md) | one start on an empty folder destroys the access keys of the true catalog | fixed |
 | [D198](d198-late-write-reaches-the-successor.md) | after an old catalog, a late write from a fast clock reaches the next table of its name | fixed |
-| [D199](d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | **partly open** |
+| [D199](d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | fixed |
+| [D320](d320-catalog-without-an-escrow-trusts-reports.md) | an old catalog of 0.3 is sure of a table on the word of a deposed leader | fixed |
 | [D200](d200-new-router-gets-too-low-a-level.md) | after an emptied catalog, a new router rejects transactions as if an upgrade were unfinished | fixed |
 | [H121](h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | fixed |
 | [H122](h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | fixed |
@@ -268,7 +269,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K5](k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | fixed |
 | [K3](k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
 | [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | a limit |
-| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed, but for a limit |
+| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed, up to [a limit](../../docs/promises.md#ways-to-lose-data) |
 | [D255](d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
 | [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | fixed |
 | [D180](d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
@@ -339,7 +340,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D203](d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | fixed |
 | [D204](d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | fixed |
 | [D205](d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
-| [H190](h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | **open** |
+| [H190](h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | fixed |
 | [F139](f139-a-deaf-leader-after-another-cut.md) | writes can wait 1.9 s after a one-way cut that closely follows another cut | **open** |
 | [D290](d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
 | [F138](f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
@@ -400,6 +401,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H300](h300-systemd-kills-every-node.md) | under the shipped systemd unit, no node could start | fixed |
 | [H301](h301-a-killed-follower-distrusts-its-catalog.md) | a killed control process called its sound catalog damaged, and a majority didn't serve | fixed |
 | [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
+| [H360](h360-a-refill-stops-other-repairs.md) | a refill stopped every other repair | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
 
 **Tools**
