@@ -55,6 +55,7 @@ wrong answers don't suffer from that. Latencies do.
 - [liveness](liveness.md): nodes ping, groups sleep
 - [minting](minting.md): no token is minted twice, even behind a firewall
 - [old-disks](old-disks.md): suspect every restart
+- [doubtful-writes](doubtful-writes.md): a salvage lists what may have been acknowledged, in place of guessing
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
 - [comparing-replicas](comparing-replicas.md): digests at one entry, and a difference that is logged as data, against a majority's vote
 - [seals](seals.md): proof left with one peer, so that a planned reboot needn't either
@@ -71,9 +72,11 @@ wrong answers don't suffer from that. Latencies do.
 - [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on
 - [refilling](refilling.md): what really limited a refill, and why a follower may send a snapshot
+- [repairs-side-by-side](repairs-side-by-side.md): a refill holds up no other repair, and a long one is dealt out over its zone
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [checking-every-throttle](checking-every-throttle.md): asking the leader before any write is throttled, and what that costs bystanders
+- [limits-challenged](limits-challenged.md): attempts to end each loss or wrong answer that is called a limit
 - [request-ids](request-ids.md): remembering every write for ten minutes
 - [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [imports](imports.md): an import makes its own table, and each run fences the ones before it (K11)
@@ -91,6 +94,7 @@ wrong answers don't suffer from that. Latencies do.
 - [protocol](protocol.md), [routing](routing.md)
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
 - [escrow](escrow.md): a few nodes keep what no partition logs, so that an old catalog gets it back
+- [founding](founding.md): an operator founds a cluster, once, so that empty machines never pass for a new one
 - [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
 - [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
@@ -150,6 +154,7 @@ wrong answers don't suffer from that. Latencies do.
 **Finding bugs**
 
 - [eased-tests](eased-tests.md): the tests that had been eased, and what became of each
+- [tests-that-can-fail](tests-that-can-fail.md): verdicts for scripts, one rig, skips that fail CI, and `go test -short`
 - [open-leads](open-leads.md): suspicions that nobody has settled
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checking-transactions](checking-transactions.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
 - [a-quiet-past](a-quiet-past.md): why a key that became steady stayed hot, and why its baseline now starts again

@@ -243,7 +243,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D196](d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |
 | [D197](d197-false-start-destroys-the-keys.md) | one start on an empty folder destroys the access keys of the true catalog | fixed |
 | [D198](d198-late-write-reaches-the-successor.md) | after an old catalog, a late write from a fast clock reaches the next table of its name | fixed |
-| [D199](d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | **partly open** |
+| [D199](d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | fixed |
+| [D320](d320-catalog-without-an-escrow-trusts-reports.md) | an old catalog of 0.3 is sure of a table on the word of a deposed leader | fixed |
 | [D200](d200-new-router-gets-too-low-a-level.md) | after an emptied catalog, a new router rejects transactions as if an upgrade were unfinished | fixed |
 | [H121](h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | fixed |
 | [H122](h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | fixed |
@@ -267,10 +268,10 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K4](k4-lost-table-undoes-transactions-elsewhere.md) | deleting a table that has lost its disks undoes acknowledged transactions in other tables | fixed |
 | [K5](k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | fixed |
 | [K3](k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
-| [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | **partly open** |
-| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
+| [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | a limit |
+| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed, up to [a limit](../../docs/promises.md#ways-to-lose-data) |
 | [D255](d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
-| [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | **partly open** |
+| [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | fixed |
 | [D180](d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
 | [D181](d181-a-mark-copied-in-place.md) | an old disk passes for the latest if plain `cp` puts its mark back | fixed |
 | [D182](d182-salvage-revives-expiry.md) | a salvaged partition deletes items though time to live is off | fixed |
@@ -293,14 +294,16 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | fixed |
 | [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
 | [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | fixed |
-| [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
-| [K32](k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
+| [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | a limit |
+| [K32](k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | a limit |
 | [K19](k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | fixed |
 | [D135](d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
 | [K14](k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | fixed |
-| [K20](k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | **partly open** |
-| [K22](k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
-| [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
+| [K20](k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | a limit |
+| [K22](k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | a limit |
+| [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | a limit |
+| [D390](d390-clones-share-request-ids.md) | copies of one client process share request IDs, so their equal writes count as one | a limit |
+| [D391](d391-a-copy-whose-source-loses-an-item.md) | a stopped copy can add an item that has left its source | a limit |
 | [D122](d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
 | [D131](d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
@@ -337,7 +340,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D203](d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | fixed |
 | [D204](d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | fixed |
 | [D205](d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
-| [H190](h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | **open** |
+| [H190](h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | fixed |
 | [F139](f139-a-deaf-leader-after-another-cut.md) | writes can wait 1.9 s after a one-way cut that closely follows another cut | **open** |
 | [D290](d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
 | [F138](f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
@@ -345,7 +348,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F136](f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | **partly open** |
 | [F140](f140-a-batch-that-waits-at-its-router.md) | a batch that waited at its router made its key hot | fixed |
 | [F135](f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | fixed |
-| [D257](d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | **partly open** |
+| [D257](d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | fixed |
 | [D260](d260-salvage-chooses-a-stale-survivor.md) | a salvage could choose the staler of two survivors | fixed |
 | [D261](d261-import-into-a-remade-table.md) | a stopped import's late writes could land in a remade table, or after a fresh `--from` | fixed |
 | [H171](h171-claim-on-a-full-disk.md) | a node that was upgraded on a disk with no byte free exited at every start | fixed |
@@ -398,6 +401,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H300](h300-systemd-kills-every-node.md) | under the shipped systemd unit, no node could start | fixed |
 | [H301](h301-a-killed-follower-distrusts-its-catalog.md) | a killed control process called its sound catalog damaged, and a majority didn't serve | fixed |
 | [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
+| [H360](h360-a-refill-stops-other-repairs.md) | a refill stopped every other repair | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
 
 **Tools**

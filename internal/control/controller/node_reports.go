@@ -30,8 +30,8 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 		s.collectTombstones(now, report)
 	}
 	if report.Full {
-		s.Keys.Revocations.hear(n, report.Revocations)
-		s.Escrow.hear(now, n, report.Deposits)
+		s.Revocations.hear(n, report.Revocations)
+		s.Escrow.hear(now, n, report)
 		s.roll.hearOfOthers(now, n, report.Nodes)
 		s.strays.hearOfDropped(now, n, report.LastDropped)
 		s.strays.hear(n, s.reconcile(now, report))

@@ -40,12 +40,14 @@ func (w *world) wantRoutersToGet(want ...string) {
 }
 
 func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
-	for _, empty := range []bool{false, true} {
-		w := newWorldWithoutEscrow(t, 3)
+	for _, c := range []struct{ empty, of03 bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		w, empty := newWorld(t, 3), c.empty
+		w.of03 = c.of03
 		w.replaceKey("first", "stolen")
 		old := maps.Clone(w.catalog)
 		w.hosts[0].down = true
 		w.replaceKey("stolen", "later")
+		w.run(time.Second)
 		if w.hosts[0].down, w.hosts[1].down = false, true; empty {
 			clear(old)
 		}
@@ -53,8 +55,19 @@ func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
 		if !empty && w.Escrow.CheckCaughtUp() == nil {
 			t.Error("a new router would be given the old keys")
 		}
-		w.run(silence + time.Second)
-		w.wantRoutersToGet()
+		if empty && c.of03 {
+			w.Escrow.Trust()
+		}
+		for range (silence + time.Second) / (100 * time.Millisecond) { // it waits for the node that is down
+			if w.run(100 * time.Millisecond); w.Escrow.CheckCaughtUp() == nil && w.Keys.index("stolen") >= 0 {
+				t.Fatalf("after %v, a router would be given the revoked key", w.clock)
+			}
+		}
+		if c.of03 {
+			w.wantRoutersToGet()
+		} else {
+			w.wantRoutersToGet("later")
+		}
 		if !w.hosts[0].revoked.Has(administrator("stolen")) {
 			t.Error("the node that was down has not been told")
 		}
@@ -62,7 +75,7 @@ func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
 		w.cfg.FirstKey = administrator("new")
 		w.failOver()
 		w.run(2 * time.Second)
-		w.wantRoutersToGet("new")
+		w.wantRoutersToGet(map[bool]string{true: "new", false: "later"}[c.of03])
 	}
 }
 
@@ -70,7 +83,7 @@ func TestARevocationIsConfirmedOnlyOnceTwoNodesHaveIt(t *testing.T) {
 	w := newWorld(t, 3)
 	w.hosts[0].down, w.hosts[1].down = true, true
 	w.replaceKey("first", "second")
-	receipt := w.Keys.Revocations.Receipt()
+	receipt := w.Revocations.Receipt()
 	w.wantRoutersToGet("second")
 	if w.run(5 * time.Second); status.Code(receipt()) != codes.Unavailable {
 		t.Fatalf("with one node: %v", receipt())
@@ -127,7 +140,7 @@ func TestACatalogWithNoAdministratorDoesNotTakeAFirstKeyThatAnEarlierReleaseRevo
 	if err := w.Keys.Revoke(w.call(), "first"); err != nil {
 		t.Fatal(err)
 	}
-	w.Keys.record.Revocations, w.Keys.Revocations.stale = nil, false // release 0.2 kept no list
+	w.Keys.record.Revocations, w.Revocations.stale = nil, false // release 0.2 kept no list
 	w.round()
 	w.missing(func() { w.replaceKey("second", "third") })
 	w.run(2 * time.Second)

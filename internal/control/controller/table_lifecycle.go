@@ -32,7 +32,7 @@ type progress struct {
 	listed            bool          // its writes, for a table that is being deleted
 	listingSince      time.Duration // when it was first asked for them
 	unsalvaged        string        // why the last order to salvage it failed
-	toSalvage         uint64        // the store of the one chosen, if it has two survivors
+	chosen            *choice       // if it is lost, and has two survivors
 	tries             int
 	notBefore         time.Duration
 }
@@ -60,7 +60,7 @@ type lifecycle struct {
 	earlier     *earlierWrites
 	leftovers   *leftovers
 	out         *outbox
-	escrow      *Escrow
+	escrow      safekeeping
 	advanced    func(*table) // hears of each table that has been looked at, or is gone
 }
 
@@ -183,7 +183,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 
 // arrived reports whether every partition has got to the table's state, and otherwise asks for what they lack.
 func (l *lifecycle) arrived(now time.Duration, t *table) bool {
-	if !l.escrow.caughtUp || !l.planKept(t) {
+	if !l.escrow.isCaughtUp() || !l.planKept(t) {
 		return false
 	}
 	step, arrived := l.configure, true

@@ -21,6 +21,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Operator_Found_FullMethodName           = "/heatsink.v1.Operator/Found"
 	Operator_TrustDisk_FullMethodName       = "/heatsink.v1.Operator/TrustDisk"
 	Operator_AssessDisk_FullMethodName      = "/heatsink.v1.Operator/AssessDisk"
 	Operator_SettleLocks_FullMethodName     = "/heatsink.v1.Operator/SettleLocks"
@@ -28,12 +29,15 @@ const (
 	Operator_ListDisputes_FullMethodName    = "/heatsink.v1.Operator/ListDisputes"
 	Operator_ChooseCopies_FullMethodName    = "/heatsink.v1.Operator/ChooseCopies"
 	Operator_SalvageTables_FullMethodName   = "/heatsink.v1.Operator/SalvageTables"
+	Operator_ReviewLog_FullMethodName       = "/heatsink.v1.Operator/ReviewLog"
 )
 
 // OperatorClient is the client API for Operator service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type OperatorClient interface {
+	// Found, on the elected control process, begins a new cluster. Tries with one Origin count as one call.
+	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*Empty, error)
 	// TrustDisk vouches that the process's disk is not an old copy, so that it waits for no peer that is down.
 	TrustDisk(ctx context.Context, in *Trust, opts ...grpc.CallOption) (*DiskTrusted, error)
 	// AssessDisk gives the same answer, and changes nothing.
@@ -47,6 +51,8 @@ type OperatorClient interface {
 	ChooseCopies(ctx context.Context, in *Choices, opts ...grpc.CallOption) (*Choices, error)
 	// SalvageTables, on the elected control process, begins to rebuild tables' partitions from their last replicas. It lists all that are still lost.
 	SalvageTables(ctx context.Context, in *SalvageOrders, opts ...grpc.CallOption) (*LostPartitions, error)
+	// ReviewLog, on a node, lists a page of the writes that a replica has logged and not applied. It changes nothing.
+	ReviewLog(ctx context.Context, in *LogQuestion, opts ...grpc.CallOption) (*LogPage, error)
 }
 
 type operatorClient struct {
@@ -55,6 +61,16 @@ type operatorClient struct {
 
 func NewOperatorClient(cc grpc.ClientConnInterface) OperatorClient {
 	return &operatorClient{cc}
+}
+
+func (c *operatorClient) Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Operator_Found_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *operatorClient) TrustDisk(ctx context.Context, in *Trust, opts ...grpc.CallOption) (*DiskTrusted, error) {
@@ -127,10 +143,22 @@ func (c *operatorClient) SalvageTables(ctx context.Context, in *SalvageOrders, o
 	return out, nil
 }
 
+func (c *operatorClient) ReviewLog(ctx context.Context, in *LogQuestion, opts ...grpc.CallOption) (*LogPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogPage)
+	err := c.cc.Invoke(ctx, Operator_ReviewLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
 type OperatorServer interface {
+	// Found, on the elected control process, begins a new cluster. Tries with one Origin count as one call.
+	Found(context.Context, *FoundRequest) (*Empty, error)
 	// TrustDisk vouches that the process's disk is not an old copy, so that it waits for no peer that is down.
 	TrustDisk(context.Context, *Trust) (*DiskTrusted, error)
 	// AssessDisk gives the same answer, and changes nothing.
@@ -144,6 +172,8 @@ type OperatorServer interface {
 	ChooseCopies(context.Context, *Choices) (*Choices, error)
 	// SalvageTables, on the elected control process, begins to rebuild tables' partitions from their last replicas. It lists all that are still lost.
 	SalvageTables(context.Context, *SalvageOrders) (*LostPartitions, error)
+	// ReviewLog, on a node, lists a page of the writes that a replica has logged and not applied. It changes nothing.
+	ReviewLog(context.Context, *LogQuestion) (*LogPage, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -154,6 +184,9 @@ type OperatorServer interface {
 // pointer dereference when methods are called.
 type UnimplementedOperatorServer struct{}
 
+func (UnimplementedOperatorServer) Found(context.Context, *FoundRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
+}
 func (UnimplementedOperatorServer) TrustDisk(context.Context, *Trust) (*DiskTrusted, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
 }
@@ -175,6 +208,9 @@ func (UnimplementedOperatorServer) ChooseCopies(context.Context, *Choices) (*Cho
 func (UnimplementedOperatorServer) SalvageTables(context.Context, *SalvageOrders) (*LostPartitions, error) {
 	return nil, status.Error(codes.Unimplemented, "method SalvageTables not implemented")
 }
+func (UnimplementedOperatorServer) ReviewLog(context.Context, *LogQuestion) (*LogPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReviewLog not implemented")
+}
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
 
@@ -194,6 +230,24 @@ func RegisterOperatorServer(s grpc.ServiceRegistrar, srv OperatorServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Operator_ServiceDesc, srv)
+}
+
+func _Operator_Found_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FoundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).Found(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_Found_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).Found(ctx, req.(*FoundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Operator_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -322,6 +376,24 @@ func _Operator_SalvageTables_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_ReviewLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogQuestion)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ReviewLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ReviewLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ReviewLog(ctx, req.(*LogQuestion))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -329,6 +401,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "heatsink.v1.Operator",
 	HandlerType: (*OperatorServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Found",
+			Handler:    _Operator_Found_Handler,
+		},
 		{
 			MethodName: "TrustDisk",
 			Handler:    _Operator_TrustDisk_Handler,
@@ -356,6 +432,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SalvageTables",
 			Handler:    _Operator_SalvageTables_Handler,
+		},
+		{
+			MethodName: "ReviewLog",
+			Handler:    _Operator_ReviewLog_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
