@@ -140,7 +140,7 @@ func newController(cfg Config) *Controller {
 		record: newEscrowRecord(), held: map[*node]*holding{}, strangers: strangers{}, founding: cfg.Founding, cipher: escrowCipher(cfg.EscrowKey),
 		nodes: s.nodes, roll: s.roll, levels: s.Levels, out: s.out, log: cfg.Log, advanced: s.lifecycle.retrySoon,
 	}
-	s.lifecycle.escrow, s.Keys.escrow = s.Escrow, s.Escrow
+	s.lifecycle.escrow, s.Keys.escrow, s.Levels.caughtUp = s.Escrow, s.Escrow, s.Escrow.isCaughtUp
 	s.Revocations = &Revocations{
 		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},
 		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, escrow: s.Escrow, out: s.out, log: cfg.Log,

@@ -21,6 +21,7 @@ const maxObstacles = 5
 //
 //   - An operator finishes an upgrade, once every member is up and supports the level.
 //   - A cluster that has no level, since it is new or was stopped below level.Oldest, takes the newest that the members which are up all support.
+//     It waits until the catalog has caught up, since emptied machines have no level either.
 //   - A catalog that has gone back to an old copy, or was lost, takes the level with which members' folders are marked.
 type Levels struct {
 	current level.Level
@@ -29,6 +30,7 @@ type Levels struct {
 	processes *processSet
 	history   *history
 	out       *outbox
+	caughtUp  func() bool
 }
 
 // Require returns an error that is fit for a user, unless the feature may be used.
@@ -138,7 +140,7 @@ func (ls *Levels) review(now time.Duration) {
 		ls.raise(ofNodes[len(ofNodes)-majority])
 	case ls.current < marked && marked <= supported:
 		ls.raise(marked)
-	case ls.current == 0 && marked == 0 && len(ofNodes) > 0:
+	case ls.current == 0 && marked == 0 && len(ofNodes) > 0 && ls.caughtUp():
 		ls.raise(supported)
 	}
 }

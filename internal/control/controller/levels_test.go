@@ -60,7 +60,10 @@ const older = level.Oldest
 
 func TestAClusterWithNoLevelTakesTheNewestThatAllSupport(t *testing.T) {
 	for _, least := range []level.Level{older, level.Newest} {
-		u := newUpgrade(t)
+		u := &upgrade{records: map[string][]byte{keyringKey: {}}} // it has been founded
+		if err := u.open(); err != nil {
+			t.Fatal(err)
+		}
 		if got := u.hear(); got != 0 {
 			t.Errorf("it took level %d before it had heard of a node", got)
 		}
@@ -75,12 +78,26 @@ func TestAClusterWithNoLevelTakesTheNewestThatAllSupport(t *testing.T) {
 
 func TestAStoppedClusterBelowTheOldestLevelTakesTheNewest(t *testing.T) {
 	stored, _ := (&wire.ClusterLevel{Level: uint32(level.Oldest - 1)}).MarshalVT()
-	u := &upgrade{records: map[string][]byte{levelKey: stored}}
+	u := &upgrade{records: map[string][]byte{levelKey: stored, keyringKey: {}}}
 	if err := u.open(); err != nil || u.hear() != 0 {
 		t.Fatalf("before it has heard of a node, it is at level %d: %v", u.hear(), err)
 	}
 	if got := u.hear(levels(0, level.Newest)); got != level.Newest {
 		t.Errorf("it took level %d", got)
+	}
+}
+
+// H421. Replaced machines run the new release, and have no level in their folders.
+func TestAnEmptyCatalogBesideEmptyNodesFinishesNoUpgrade(t *testing.T) {
+	empty, veteran := levels(0, level.Newest), levels(older, older)
+	u := newUpgrade(t)
+	for range 10 {
+		if got := u.hear(empty, empty, empty); got != 0 {
+			t.Fatalf("it took level %d, though the cluster's other nodes may be silent", got)
+		}
+	}
+	if got := u.hear(empty, empty, empty, veteran); got != older {
+		t.Errorf("beside a node of the release before, it is at level %d", got)
 	}
 }
 

@@ -29,8 +29,9 @@ const (
 )
 
 // pastOf reads it from the records that Escrow.setPast leaves. Releases before 0.4 left a keyring, and no record of an escrow.
+// An escrow has no origin until its first deposit, but it has a first version as soon as the catalog has caught up.
 func pastOf(records map[string][]byte, escrow *wire.EscrowRecord) clusterPast {
-	if _, saved := records[escrowKey]; saved && escrow.Origin == 0 {
+	if _, saved := records[escrowKey]; saved && escrow.Origin == 0 && escrow.FirstVersion == 0 {
 		return unprovenPast
 	}
 	if _, saved := records[keyringKey]; saved {
@@ -70,6 +71,7 @@ func Found(s *Controller, now time.Duration, origin *wire.Origin, all int) error
 		e.log.Info("founding a new cluster", "nodes", len(e.held))
 		e.setPast(founded)
 		e.catchUp(now)
+		e.levels.review(now) // the deposits wait for a level
 		s.roll.count(now, true)
 		s.decisions.remember(now, origin, decisionOf(origin, nil, nil))
 	}

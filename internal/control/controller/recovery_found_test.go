@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // emptyBeside has an empty catalog hear some new nodes and no others, and returns those others.
@@ -108,6 +109,40 @@ func TestAFoundingWhoseAnswerIsLostSucceedsWhenItIsRepeated(t *testing.T) {
 			w.wantRoutersToGet("first")
 		})
 	}
+}
+
+// H420. An escrow begins only once there is a level, and that waits for every node which the catalog knows.
+func TestAFoundingOutlastsAnElectionBeforeItsFirstDeposit(t *testing.T) {
+	w := newWorld(t, 0)
+	w.cfg.Level = level.NewGate(0)
+	w.failOver()
+	setDown(true, w.join(4)[3])
+	w.failOver()
+	w.run(time.Second)
+	wantCode(t, "founding", w.found(3), codes.OK)
+	if w.commit(); w.Escrow.record.Origin != 0 {
+		t.Fatal("the escrow has begun, so this shows nothing")
+	}
+	w.failOver()
+	w.run(2 * silence)
+	w.wantRoutersToGet("first")
+}
+
+// H420. Routers get keys as soon as the founding is committed, so from then on it must not rest on the catalog alone.
+func TestAFoundingsDepositsGoOutWithItsCommit(t *testing.T) {
+	w := newWorld(t, 0)
+	w.cfg.Level = level.NewGate(0)
+	w.failOver()
+	w.join(3)
+	w.commit()
+	for _, h := range w.hosts { // between two of the controller's reviews
+		w.Report(w.clock, &wire.NodeReport{Node: h.id, Levels: levels(0, level.Newest)})
+	}
+	wantCode(t, "founding", w.found(3), codes.OK)
+	w.round()
+	w.goBack(map[string][]byte{})
+	w.run(2 * silence)
+	w.wantRoutersToGet("first")
 }
 
 // D199 and H190.
