@@ -146,6 +146,7 @@ wrong answers don't suffer from that. Latencies do.
 - [ring-and-loops-checked](ring-and-loops-checked.md): the ring and the event loops under power cuts, damage and stalls (D81, H40, H41)
 - [global-indexes-checked](global-indexes-checked.md): global indexes through faults, restores and old catalogs, on real processes (D90)
 - [crowds-and-hang-ups-checked](crowds-and-hang-ups-checked.md): combined writes, shared queries and abandoned attempts, under faults on real processes (H50)
+- [founding-and-retries-checked](founding-and-retries-checked.md): `heatsink found`, checked throttles and obstacles, on real processes (H420, H421)
 - [transactions-checked](transactions-checked.md): transactions and logged denials, under faults on real processes (F44, F45)
 - [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-features-cost](what-the-features-cost.md): the peak and three tournaments, before and after levels, inquiries, local indexes and separated values

@@ -402,6 +402,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H301](h301-a-killed-follower-distrusts-its-catalog.md) | a killed control process called its sound catalog damaged, and a majority didn't serve | fixed |
 | [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
 | [H360](h360-a-refill-stops-other-repairs.md) | a refill stopped every other repair | fixed |
+| [H420](h420-a-founding-that-is-cut-short.md) | a founding or a first start of `dev` that was cut short could not be resumed | fixed |
+| [H421](h421-emptied-machines-finish-an-upgrade.md) | emptied control beside one emptied node finished an upgrade, and stopped every process of 0.4 | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
 
 **Tools**

@@ -214,17 +214,22 @@ func (c *Cluster) commandLine(m *Member) []string {
 	return flags.Override(argv, c.cfg.Flags[m.Role])
 }
 
+// initSecrets names the folder only once it is whole, so that a start which is killed meanwhile can be resumed.
 func (c *Cluster) initSecrets() error {
 	if _, err := os.Stat(c.Secrets()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	cmd := exec.Command(c.cfg.Binary, "init", "--secrets", c.Secrets())
+	unfinished := c.Secrets() + ".new"
+	if err := os.RemoveAll(unfinished); err != nil {
+		return err
+	}
+	cmd := exec.Command(c.cfg.Binary, "init", "--secrets", unfinished)
 	// In the environment, since any user of the machine can read a command line.
 	cmd.Env = append(environment(), "HEATSINK_ACCESS_KEY="+c.layout.AccessKey, "HEATSINK_SECRET_KEY="+c.layout.SecretKey)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("heatsink init: %w: %s", err, out)
 	}
-	return nil
+	return os.Rename(unfinished, c.Secrets())
 }
 
 // Add starts one more node or router, and waits until it is ready.
