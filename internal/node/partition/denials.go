@@ -28,7 +28,11 @@ const (
 type DenialList struct {
 	command wire.DenialsCommand
 	blocks  map[blockName]*wire.DenialsCommand_Block
+	count   int
 }
+
+// Len counts the denials that have been added.
+func (l *DenialList) Len() int { return l.count }
 
 type blockName struct {
 	hash   uint64
@@ -47,6 +51,7 @@ func (l *DenialList) Add(hash uint64, name [nameBytes]byte, throttled wire.Attem
 		l.blocks[at], l.command.Blocks = block, append(l.command.Blocks, block)
 	}
 	block.Writes = append(binary.BigEndian.AppendUint64(block.Writes, wire.Fingerprint(name)), throttled.Count())
+	l.count++
 }
 
 // Command returns what is to be logged.

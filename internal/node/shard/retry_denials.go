@@ -13,13 +13,17 @@ const denialGap = proofGap * 3 / 2
 // hurriedGap is for a refusal that has already taken up to queue.HotPatience. With a whole denialGap on top, it would take over 50 ms.
 const hurriedGap = denialGap / 3
 
+// Each denial holds one of a client's connections until it is committed. So an entry that has fullEntry of them doesn't wait for its gap,
+// unless entriesUnderWay are still being committed: slow disks and full links then get fewer and larger ones. See journal/checking-every-throttle.md.
+const fullEntry, entriesUnderWay = 8, 2
+
 // diskPatience is how long a denial waits for the disks, once the followers have shown that the network isn't what holds it up.
 const diskPatience = 2 * silenceLimit
 
 // A denialLog commits a leader's denials before routers hear of them, so that its successors keep its word (partition/denials.go).
 // That also proves that it had no successor yet.
 //
-// They go with the partition's next writes, and so share their messages and syncs. Without any, they get an entry once in denialGap.
+// They go with the partition's next writes, and so share their messages and syncs. Without any, they get an entry once in denialGap, or once they fill one.
 type denialLog struct {
 	next      *denialEntry   // nil if there are none to propose
 	logged    []*denialEntry // oldest first
@@ -56,7 +60,10 @@ func (d *denialLog) join(l *leadership, hurried bool, done func(wire.Finding)) *
 
 // aloneAt is when the next entry goes even without writes.
 func (d *denialLog) aloneAt() time.Duration {
-	if d.next.hurried {
+	switch {
+	case d.next.Len() >= fullEntry && len(d.logged) < entriesUnderWay:
+		return 0
+	case d.next.hurried:
 		return d.nextAlone - denialGap + hurriedGap
 	}
 	return d.nextAlone

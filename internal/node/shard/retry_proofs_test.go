@@ -42,8 +42,23 @@ func TestAStormOfInquiriesTakesFewMessages(t *testing.T) {
 			t.Fatalf("inquiry %d got %v", i, k.reply)
 		}
 	}
-	if sent := st.sent - before; sent > 3*int(time.Second/proofGap) {
+	const messagesPerEntry = 4
+	if sent := st.sent - before; sent > messagesPerEntry*(len(asked)/fullEntry+2) {
 		t.Errorf("%d inquiries took %d messages", len(asked), sent)
+	}
+}
+
+func TestOnlyAFullEntryOfDenialsLeavesBeforeItsGap(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.wantFinding("a", st.increment(1), wire.Unseen) // the gap begins
+	var waiting []*ticket
+	for i := range fullEntry {
+		waiting = append(waiting, st.send("a", &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, st.increment(1))}))
+		st.run(denialGap / (2 * fullEntry))
+		if answered := waiting[0].reply != nil; answered != (i == fullEntry-1) {
+			t.Fatalf("with %d denials waiting, the first has the reply %v", i+1, waiting[0].reply)
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ func TestARetryIsThrottledOnlyIfItsLeaderHasNotSeenIt(t *testing.T) {
 			}
 			asked := len(w.requests(wire.Request_INQUIRY))
 			if w.expect(w.start(put(1, "first")), refused, roundTrip); len(w.requests(wire.Request_INQUIRY)) != asked {
-				t.Error("the leader was asked about a first attempt")
+				t.Error("the leader was asked about a write that has no ID of its client's")
 			}
 		})
 	}
@@ -97,12 +97,31 @@ func TestAStormOfShedRetriesMakesFewRequests(t *testing.T) {
 			time.Sleep(apart)
 		}
 		for _, p := range pending {
-			if got := w.expect(p, refused, 10*ms); got.Refusal != wire.Refusal_HOT_KEY {
+			if got := w.expect(p, refused, roundTrip+2*ms); got.Refusal != wire.Refusal_HOT_KEY {
 				t.Fatalf("got %v", got.Reply)
 			}
 		}
-		if n := len(w.requests(wire.Request_INQUIRY, wire.Request_WRITE)); n > retries/50 {
+		if n := len(w.requests(wire.Request_INQUIRY, wire.Request_WRITE)); n > retries/16 {
 			t.Errorf("%d retries made %d requests", retries, n)
+		}
+	})
+}
+
+// The leader answers pings and no inquiry, as one does whose disk is slow to read.
+func TestANodeThatOwesManyInquiriesIsSentFewer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.heat(1)
+		w.with(func() { w.answer = always(nil) })
+		var pending []<-chan result
+		for range 200 {
+			pending = append(pending, w.start(&wire.Request{Kind: wire.Request_INQUIRY, Hash: 1}))
+			time.Sleep(ms)
+		}
+		if n := len(w.requests(wire.Request_INQUIRY)); n < 8 || n > 18 {
+			t.Errorf("200 ms of refusals made %d inquiries", n)
+		}
+		for _, p := range pending {
+			w.expect(p, refused, patience)
 		}
 	})
 }

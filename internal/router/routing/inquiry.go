@@ -10,13 +10,16 @@ import (
 )
 
 // An application sees only its SDK's last attempt, and takes "throttled" to mean that nothing was stored. So before a
-// write that may be a retry is refused as over a limit, its leader is asked whether it has seen the request ID.
+// write that has a request ID is refused as over a limit, its leader is asked whether it has seen that.
 //
-// An inquiry carries no item and takes no tokens. Those for one node are gathered, so that a storm of retries costs the
-// node one request for each router in each inquiryGap, and one lookup for each retry. See journal/bugs/d43-throttled-but-stored.md.
+// An inquiry carries no item and takes no tokens. Those for one node are gathered, so that a storm costs the
+// node one request for each router in each gap, and one lookup for each write. See journal/checking-every-throttle.md.
 const (
-	// inquiryGap is the least time between two inquiries to a node, and so the most that a refusal waits for one to leave.
-	inquiryGap = 4 * time.Millisecond
+	// inquiryGap is the least time between two inquiries to a node. A refusal holds its client's connection while it waits for one to leave.
+	inquiryGap = time.Millisecond
+	// Each inquiry that a node owes beyond promptInquiries doubles that, up to maxDoublings times.
+	// Otherwise a storm on a slow disk would take all the node's job runners, and one on a full link would add to it.
+	promptInquiries, maxDoublings = 6, 5
 	// maxInquirers keeps an inquiry a small message, and its lookups a short job.
 	maxInquirers = 256
 )
@@ -25,6 +28,7 @@ const (
 type inquiries struct {
 	waiting []*call
 	next    time.Duration // not before
+	owed    int           // inquiries that have yet to end
 }
 
 // unasked is for a write whose leader was too busy for the question.
@@ -55,7 +59,7 @@ func (q *inquiries) add(r *Router, n *node, c *call) {
 // so little work for the node, it needs room in the window only if it is the link that is full.
 func (q *inquiries) send(r *Router, n *node) {
 	waiting := q.waiting
-	*q = inquiries{next: r.now + inquiryGap}
+	q.waiting, q.next = nil, r.now+inquiryGap<<min(max(q.owed-promptInquiries, 0), maxDoublings)
 	r.stats.Inquired += uint64(len(waiting))
 	slices.SortStableFunc(waiting, func(a, b *call) int { return cmp.Compare(a.table.id, b.table.id) })
 	for len(waiting) > 0 {
@@ -76,6 +80,7 @@ func (q *inquiries) send(r *Router, n *node) {
 			req.Leasts = nil
 		}
 		inquiry.inquirers, waiting = waiting[:count], waiting[count:]
+		q.owed++
 		switch {
 		case n.silent(r.now, true):
 			r.inquired(inquiry, unsent)
@@ -100,6 +105,7 @@ func cameLate(refusal *wire.Reply) bool {
 
 // inquired takes the end of an inquiry. It is never tried again as a whole, since its calls may by then have different leaders.
 func (r *Router) inquired(inquiry *call, reply *wire.Reply) {
+	inquiry.to.leader.inquiries.owed--
 	answered := reply.Status == wire.Reply_DONE && len(reply.Body) == len(inquiry.inquirers)
 	for i, c := range inquiry.inquirers {
 		switch {
