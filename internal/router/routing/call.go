@@ -29,6 +29,7 @@ type call struct {
 	step      bool              // it is a transaction's, and its answer is the Coordinator's
 	group     *group            // the readers of a shared read
 	inquirers []*call           // whose IDs an inquiry asks about
+	among     *inquiries        // that count an inquiry as owed
 	flight    *flight           // that counts it, if any
 	asker     *hold             // of a probe, if any
 	outcome   outcome

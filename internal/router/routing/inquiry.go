@@ -65,7 +65,7 @@ func (q *inquiries) send(r *Router, n *node) {
 	for len(waiting) > 0 {
 		first, count := waiting[0], 0
 		req := &wire.Request{Table: first.table.id, Hash: first.req.Hash, Kind: wire.Request_INQUIRY, Heat: 1}
-		inquiry := &call{table: first.table, req: req, to: first.to, began: r.now, deadline: first.deadline}
+		inquiry := &call{table: first.table, req: req, to: first.to, among: q, began: r.now, deadline: first.deadline}
 		for ; count < min(len(waiting), maxInquirers) && waiting[count].table == first.table; count++ {
 			req.Body, inquiry.deadline = wire.AppendInquired(req.Body, waiting[count].req), min(inquiry.deadline, waiting[count].deadline)
 			req.Attempts = append(req.Attempts, uint64(wire.AttemptOf(waiting[count].req)))
@@ -105,7 +105,7 @@ func cameLate(refusal *wire.Reply) bool {
 
 // inquired takes the end of an inquiry. It is never tried again as a whole, since its calls may by then have different leaders.
 func (r *Router) inquired(inquiry *call, reply *wire.Reply) {
-	inquiry.to.leader.inquiries.owed--
+	inquiry.among.owed--
 	answered := reply.Status == wire.Reply_DONE && len(reply.Body) == len(inquiry.inquirers)
 	for i, c := range inquiry.inquirers {
 		switch {
