@@ -145,3 +145,22 @@ Neither is a proof that no fix is possible, as an independent tester has pointed
 Until `heatsink upgrade --finish` reaches level 3, denials are not logged, and bind only the leader that gave them.
 
 An independent tester of refusals judged the limit proven only for an application's own ID in case 1: an SDK's count could decide at any date, and in case 2 a 503 for attempts dated no later than the newest dropped denial would cost only availability.
+
+## How it ended
+
+**Under an SDK's ID the count now decides at any date.** The rule had allowed a clock to go back by 2 s, and took a larger step for a client that had begun to count again. But an SDK takes a new ID for each call.
+
+The rule was one line. The work was in finding such a denial on the disk, after a failover or a split, since a key's denials are in the order of their dates.
+
+| option (only the last was built) | |
+|---|---|
+| Let the count decide only in the leader's memory | It would leave the same bug behind a failover |
+| Read all the key's denials | Up to 1.2 MB for each write to a hot key |
+| Build a filter when a leader takes over | It needs a job, and a rebuild at each merge and each turn of the volumes |
+| **Give the denial of each second or later attempt a key of its own** | Chosen, from level 5. First attempts, and applications' own IDs, add none |
+
+**Cost.** An SDK's write takes two more seeks, while its partition has denials that its leader doesn't remember. That was not timed by itself. A client that does count from 1 again under one `amz-sdk-invocation-id` gets 503s until it reaches the count that was throttled.
+
+**What remains is a limit**, and is not counted as fixed: case 1 under an application's own ID or a transaction's token, and case 2. Refusing the first would refuse every honest retry. Refusing the second would let a storm shut out its neighbours' slow clocks. In both the write still applies at most once.
+
+**Tests.** `TestADenialBindsEveryLaterLeader`, with a clock that is set back by minutes, and `TestUnderAnOwnIDALaterDateIsServedAfterADenialAndAppliesOnce` for the limit.

@@ -2,6 +2,8 @@ package partition
 
 import (
 	"encoding/binary"
+	"math"
+	"slices"
 	"time"
 
 	"heatsink/internal/node/store"
@@ -22,6 +24,10 @@ const (
 
 	denialBytes = 8 + 1
 	blockEffort = lookupEffort / 8
+
+	// A hash's blocks are in the order of their dates, so that a write reads only the last seconds'. But an SDK's count stops an attempt of any date.
+	// So the denials of its retries also have keys of their own: byCount in place of a date, the fingerprint, and the count.
+	byCount = math.MaxUint64
 )
 
 // A DenialList gathers the denials for one entry.
@@ -54,8 +60,9 @@ func (l *DenialList) Add(hash uint64, name [nameBytes]byte, throttled wire.Attem
 	l.count++
 }
 
-// Command returns what is to be logged.
-func (l *DenialList) Command() *wire.Command {
+// Command returns what is to be logged. FileCounts takes level.FiledCounts.
+func (l *DenialList) Command(fileCounts bool) *wire.Command {
+	l.command.FileCounts = fileCounts
 	return &wire.Command{Kind: &wire.Command_Denials{Denials: &l.command}}
 }
 
@@ -94,6 +101,11 @@ func applyDenials(w store.Writer, st *wire.PartitionState, cmd *wire.DenialsComm
 	for _, block := range cmd.Blocks {
 		// The partition and its count of entries only keep one block from replacing another.
 		w.Set(denialKey(st.Desc.Table, d.Open, block.Hash, uint64(block.SignedS), st.Desc.Id+st.Applied), block.Writes)
+		for denial := range slices.Chunk(block.Writes, denialBytes) {
+			if count := denial[8]; cmd.FileCounts && count > 1 {
+				w.Set(denialKey(st.Desc.Table, d.Open, block.Hash, byCount, binary.BigEndian.Uint64(denial), uint64(count)), []byte{count})
+			}
+		}
 		volume.Count += uint32(len(block.Writes) / denialBytes)
 		d.LatestSignedS = max(d.LatestSignedS, block.SignedS)
 	}
@@ -150,17 +162,20 @@ func denialsSpanMs(st *wire.PartitionState) int64 {
 //
 // If the attempt is older than the denials on record, it is refused if any of those is of its key. That spares the storm's bystanders.
 func (b Basis) denied(disk store.Reader, q request, req *wire.Request, maxEffort int) (denied bool, effort int) {
-	if !req.CheckDenials {
-		return false, 0
-	}
 	attempt, fingerprint, from := wire.AttemptOf(req), wire.Fingerprint(q.name), int64(0)
+	if req.CheckCounts {
+		denied, effort = b.retryWasDenied(disk, q.hash, fingerprint, attempt.Count()), lookupEffort
+	}
+	if !req.CheckDenials {
+		return denied, effort
+	}
 	if !req.PredatesMemory {
 		from = attempt.EarliestRetry()
 	}
 	predatesRecord := req.PredatesMemory && b.denialsSpanMs >= 0 && req.Age().Milliseconds() >= b.denialsSpanMs
 	for volume := uint32(0); volume < volumes && !denied; volume++ {
 		prefix := denialKey(b.table, volume, q.hash)
-		span := store.Span{Start: denialKey(b.table, volume, q.hash, uint64(from)), End: store.Under(prefix).End}
+		span := store.Span{Start: denialKey(b.table, volume, q.hash, uint64(from)), End: denialKey(b.table, volume, q.hash, byCount)}
 		disk.Scan(span, false, func(key, writes []byte) bool {
 			signed := int64(binary.BigEndian.Uint64(key[len(prefix):]))
 			effort += blockEffort + len(writes)/bytesPerEffort
@@ -172,4 +187,16 @@ func (b Basis) denied(disk store.Reader, q request, req *wire.Request, maxEffort
 		})
 	}
 	return denied, effort
+}
+
+// retryWasDenied reports whether an attempt with a higher count is on record.
+func (b Basis) retryWasDenied(disk store.Reader, hash, fingerprint uint64, count byte) (found bool) {
+	for volume := uint32(0); volume < volumes && !found; volume++ {
+		key := func(count uint64) []byte { return denialKey(b.table, volume, hash, byCount, fingerprint, count) }
+		disk.Scan(store.Span{Start: key(uint64(count) + 1), End: key(math.MaxUint64)}, false, func(_, _ []byte) bool {
+			found = true
+			return false
+		})
+	}
+	return found
 }

@@ -19,7 +19,7 @@ func (t *table) denyMany(hash uint64, n int) {
 			list.Add(hash, name, wire.NewAttempt(t.now().Unix(), 2))
 		}
 		t.elapsed += time.Millisecond
-		cmd := list.Command()
+		cmd := list.Command(true)
 		cmd.ClockMs = t.clockMs()
 		t.at(hash).state.Applied++
 		t.at(hash).apply(cmd)

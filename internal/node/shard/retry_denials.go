@@ -5,6 +5,7 @@ import (
 
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // denialGap is longer than proofGap, because an entry goes to both followers and a round of heartbeats to one.
@@ -81,7 +82,7 @@ func (d *denialLog) propose(l *leadership, afterWrites bool) {
 	case !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL):
 		d.dismiss(wire.Unrecorded)
 	case !afterWrites && l.s.now < d.aloneAt():
-	case l.command(e.Command(), d.applied):
+	case l.command(e.Command(l.s.host.Level().Allows(level.FiledCounts)), d.applied):
 		e.due, d.nextAlone = l.s.now+silenceLimit, l.s.now+denialGap
 		d.next, d.logged = nil, append(d.logged, e)
 	default:

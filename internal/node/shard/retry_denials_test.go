@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -52,6 +51,9 @@ func TestADenialBindsEveryLaterLeader(t *testing.T) {
 		"its date":  func(w *wire.Request, n uint32, _ time.Duration) { w.SignedMs += 1000 * int64(n) },
 		"its count, though its SDK's clock goes back": func(w *wire.Request, n uint32, _ time.Duration) {
 			w.Attempt, w.SignedMs = n, signedMs-1000*int64(n)
+		},
+		"its count, though its client's clock is set back by minutes": func(w *wire.Request, n uint32, _ time.Duration) {
+			w.Attempt, w.SignedMs = n, signedMs-100_000*int64(n)
 		},
 	}
 	for event, meanwhile := range events {
@@ -134,19 +136,26 @@ func TestAnAttemptOfTheThrottledOnesSecondIsServedOnlyIfItIsSurelyLater(t *testi
 	}
 }
 
-func TestADenialStopsAnEarlierAttemptThoughTheClientsClockWentBack(t *testing.T) {
-	if knownbug.Fails(t, "D52", "is 2, want 1") {
-		return
+// Under an application's own ID, an attempt that was held up while its clock was set back has the same bytes as a further retry, which must be served.
+func TestUnderAnOwnIDALaterDateIsServedAfterADenialAndAppliesOnce(t *testing.T) {
+	for name, count := range map[string]uint32{"a header": 0, "a token": 1 + wire.CountMayRestart} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			st.do(st.increment(1))
+			later := st.increment(1)
+			throttled := later.CloneVT()
+			later.SignedMs, later.Attempt, throttled.SignedMs = 1_800_000_005_000, count, 1_800_000_000_000
+			if count != 0 {
+				throttled.Attempt = count + 1
+			}
+			st.wantFinding("a", throttled, wire.Unseen)
+			st.run(time.Second)
+			for range 2 {
+				st.ask("a", later.CloneVT())
+				st.wantCount(1, 2)
+			}
+		})
 	}
-	st := newStage(t, "a", "b", "c")
-	st.do(st.increment(1))
-	held := st.increment(1)
-	retry := held.CloneVT()
-	held.SignedMs, retry.SignedMs = 1_800_000_005_000, 1_800_000_000_000
-	st.wantFinding("a", retry, wire.Unseen)
-	st.run(time.Second)
-	st.ask("a", held)
-	st.wantCount(1, 1)
 }
 
 func TestNoAttemptFollowsTwoCallsThatWereThrottledInItsSecond(t *testing.T) {

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"heatsink/internal/rpc/wire"
@@ -52,7 +53,7 @@ type horizon struct {
 	signed int64 // in seconds
 }
 
-// mayStop reports whether any of them could concern the write.
+// mayStop reports whether any of them could concern the write, for its age or its date.
 func (h horizon) mayStop(c *call) bool {
 	return h.at > c.born() || h.signed >= wire.AttemptOf(c.req).EarliestRetry()
 }
@@ -106,7 +107,7 @@ const (
 func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 	wantedAt := time.Duration(cmp.Or(c.req.WantedNs, math.MaxInt64)) // an older router doesn't say
 	var last denial
-	if u.noted.at >= wantedAt || u.noted.mayStop(c) { // otherwise it is spared the search
+	if u.noted.at >= wantedAt || u.noted.mayStop(c) || u.noted.at != 0 && wire.AttemptOf(c.req).CountDecides() { // otherwise it is spared the search
 		last = u.find(fingerprint(c.req.Table, c.writeName()))
 	}
 	switch {
@@ -145,8 +146,11 @@ func (u *unseenIDs) referToRecord(c *call, g *group) {
 	if record != nil && !c.req.Step.Finishes() {
 		missed := horizon{max(inherited.at, u.forgotten.at), max(inherited.signed, min(u.forgotten.signed, record.LatestSignedS))}
 		c.req.CheckDenials, c.req.PredatesMemory = missed.mayStop(c), missed.at > c.born()
+		c.req.CheckCounts = missed.signed > 0 && wire.AttemptOf(c.req).CountDecides() && slices.ContainsFunc(record.Volumes, hasDenials)
 	}
 }
+
+func hasDenials(volume *wire.Denials_Volume) bool { return volume.Count > 0 }
 
 // askAgain has the router send the write once more, if its client is still there.
 func askAgain() *wire.Reply { return &wire.Reply{Status: wire.Reply_MISADDRESSED, SendAgain: true} }

@@ -34,7 +34,10 @@ func (a Attempt) Count() byte { return byte(a) &^ CountMayRestart }
 // HasToken reports whether the ID is a transaction's token, and so the count may restart.
 func (a Attempt) HasToken() bool { return a&CountMayRestart != 0 }
 
-// EarliestRetry is the earliest date of any attempt that this one Precedes, or TiesWith.
+// CountDecides reports whether the ID is an SDK's own. That takes a new one for each call, so the count orders the attempts whatever their dates.
+func (a Attempt) CountDecides() bool { return a.Count() != 0 && !a.HasToken() }
+
+// EarliestRetry is the earliest date of any attempt that this one Precedes or TiesWith, unless its CountDecides.
 func (a Attempt) EarliestRetry() int64 {
 	if a.Count() == 0 {
 		return max(a.Signed(), 1)
@@ -42,13 +45,13 @@ func (a Attempt) EarliestRetry() int64 {
 	return max(a.Signed()-SDKClockSteps, 0)
 }
 
-// Precedes reports whether a shows that it was made before b. A lower count with a much later date doesn't: its client has begun again.
+// Precedes reports whether a shows that it was made before b. Under a token, a lower count with a much later date doesn't: its client has begun again.
 func (a Attempt) Precedes(b Attempt) bool {
 	return a.countedBefore(b) || (a.Count() == 0 || a.HasToken()) && a.Signed() < b.Signed()
 }
 
 func (a Attempt) countedBefore(b Attempt) bool {
-	return a.Count() != 0 && a.Count() < b.Count() && b.Signed() >= a.EarliestRetry()
+	return a.Count() != 0 && a.Count() < b.Count() && (a.CountDecides() || b.Signed() >= a.EarliestRetry())
 }
 
 // TiesWith reports whether a was signed in the same second as b, and has no count that shows it to be the later one.

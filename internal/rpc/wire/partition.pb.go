@@ -1404,6 +1404,7 @@ func (x *Dedup) GetForgottenSigned() []*DateRange {
 type DenialsCommand struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Blocks        []*DenialsCommand_Block `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	FileCounts    bool                    `protobuf:"varint,830,opt,name=file_counts,json=fileCounts,proto3" json:"file_counts,omitempty"` // each that is of a second or later attempt is also filed by its fingerprint
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1443,6 +1444,13 @@ func (x *DenialsCommand) GetBlocks() []*DenialsCommand_Block {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *DenialsCommand) GetFileCounts() bool {
+	if x != nil {
+		return x.FileCounts
+	}
+	return false
 }
 
 // Denials says which of them a partition still has on record.
@@ -3400,9 +3408,11 @@ const file_partition_proto_rawDesc = "" +
 	"\x0enewest_uuid_ms\x18\x02 \x01(\x04R\fnewestUuidMs\x12.\n" +
 	"\x06signed\x18\x03 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x04 \x01(\rR\rsignedAheadMs\x12&\n" +
-	"\x0flatest_other_ms\x18\x05 \x01(\x03R\rlatestOtherMs\"\x9b\x01\n" +
+	"\x0flatest_other_ms\x18\x05 \x01(\x03R\rlatestOtherMs\"\xbd\x01\n" +
 	"\x0eDenialsCommand\x129\n" +
-	"\x06blocks\x18\x01 \x03(\v2!.heatsink.v1.DenialsCommand.BlockR\x06blocks\x1aN\n" +
+	"\x06blocks\x18\x01 \x03(\v2!.heatsink.v1.DenialsCommand.BlockR\x06blocks\x12 \n" +
+	"\vfile_counts\x18\xbe\x06 \x01(\bR\n" +
+	"fileCounts\x1aN\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x19\n" +
 	"\bsigned_s\x18\x02 \x01(\x03R\asignedS\x12\x16\n" +

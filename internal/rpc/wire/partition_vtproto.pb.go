@@ -502,6 +502,7 @@ func (m *DenialsCommand) CloneVT() *DenialsCommand {
 		return (*DenialsCommand)(nil)
 	}
 	r := new(DenialsCommand)
+	r.FileCounts = m.FileCounts
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*DenialsCommand_Block, len(rhs))
 		for k, v := range rhs {
@@ -1962,6 +1963,9 @@ func (this *DenialsCommand) EqualVT(that *DenialsCommand) bool {
 				return false
 			}
 		}
+	}
+	if this.FileCounts != that.FileCounts {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4499,6 +4503,18 @@ func (m *DenialsCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FileCounts {
+		i--
+		if m.FileCounts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Blocks) > 0 {
 		for iNdEx := len(m.Blocks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Blocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6650,6 +6666,9 @@ func (m *DenialsCommand) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FileCounts {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10642,6 +10661,26 @@ func (m *DenialsCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 830:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FileCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17729,6 +17768,26 @@ func (m *DenialsCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 830:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FileCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -540,6 +540,7 @@ type Request struct {
 	Leasts      []uint32  `protobuf:"varint,65,rep,packed,name=leasts,proto3" json:"leasts,omitempty"`                            // of an inquiry: the least of each one's refusal, as in Reply. It is empty if all are zero
 	// Of a write. Its leader fills these in, if it may not remember every denial that concerns it: see DenialsCommand.
 	CheckDenials       bool     `protobuf:"varint,333,opt,name=check_denials,json=checkDenials,proto3" json:"check_denials,omitempty"`
+	CheckCounts        bool     `protobuf:"varint,830,opt,name=check_counts,json=checkCounts,proto3" json:"check_counts,omitempty"`                     // a retry of any date may have been denied
 	PredatesMemory     bool     `protobuf:"varint,334,opt,name=predates_memory,json=predatesMemory,proto3" json:"predates_memory,omitempty"`            // it reached its router before the leader's memory begins
 	WantedNs           int64    `protobuf:"varint,281,opt,name=wanted_ns,json=wantedNs,proto3" json:"wanted_ns,omitempty"`                              // of a write: a time on the node's clock after which its client was still waiting, or zero. The node fills it in
 	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
@@ -817,6 +818,13 @@ func (x *Request) GetLeasts() []uint32 {
 func (x *Request) GetCheckDenials() bool {
 	if x != nil {
 		return x.CheckDenials
+	}
+	return false
+}
+
+func (x *Request) GetCheckCounts() bool {
+	if x != nil {
+		return x.CheckCounts
 	}
 	return false
 }
@@ -1336,7 +1344,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xa0\f\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc4\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1379,7 +1387,8 @@ const file_request_proto_rawDesc = "" +
 	"\tsdk_tries\x18> \x03(\aR\bsdkTries\x12.\n" +
 	"\agrounds\x18? \x03(\x0e2\x14.heatsink.v1.RefusalR\agrounds\x12\x16\n" +
 	"\x06leasts\x18A \x03(\rR\x06leasts\x12$\n" +
-	"\rcheck_denials\x18\xcd\x02 \x01(\bR\fcheckDenials\x12(\n" +
+	"\rcheck_denials\x18\xcd\x02 \x01(\bR\fcheckDenials\x12\"\n" +
+	"\fcheck_counts\x18\xbe\x06 \x01(\bR\vcheckCounts\x12(\n" +
 	"\x0fpredates_memory\x18\xce\x02 \x01(\bR\x0epredatesMemory\x12\x1c\n" +
 	"\twanted_ns\x18\x99\x02 \x01(\x03R\bwantedNs\x12\x14\n" +
 	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +

@@ -148,6 +148,7 @@ func (m *Request) CloneVT() *Request {
 	r.Attempt = m.Attempt
 	r.SdkTry = m.SdkTry
 	r.CheckDenials = m.CheckDenials
+	r.CheckCounts = m.CheckCounts
 	r.PredatesMemory = m.PredatesMemory
 	r.WantedNs = m.WantedNs
 	r.Stale = m.Stale
@@ -665,6 +666,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if string(this.BarResult) != string(that.BarResult) {
 		return false
 	}
+	if this.CheckCounts != that.CheckCounts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1157,6 +1161,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckCounts {
+		i--
+		if m.CheckCounts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.BarResult) > 0 {
 		i -= len(m.BarResult)
@@ -2256,6 +2272,9 @@ func (m *Request) SizeVT() (n int) {
 	l = len(m.BarResult)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CheckCounts {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4259,6 +4278,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.BarResult = []byte{}
 			}
 			iNdEx = postIndex
+		case 830:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

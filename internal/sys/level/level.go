@@ -35,6 +35,7 @@ const (
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
 	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
+	FiledCounts   Level = 5 // a denial stops an SDK's lower counts at any date, after a change of leaders too
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
 
 	latest Level = 5
@@ -44,6 +45,9 @@ const (
 // "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
 	5: {
+		// Denials.
+		"DenialsCommand.file_counts", "Request.check_counts",
+
 		// Salvage, which needs no gate: nothing of it is stored, and release 0.4 finds no order in these.
 		"AdminOp.salvage", "Salvage.verdicts", "SalvageOrders.choose", "SalvageOrders.approved", "LostPartitions.tables",
 		"LostPartition.unchosen", "LostPartition.desc", "LostPartition.verdicts",
