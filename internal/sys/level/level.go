@@ -37,6 +37,7 @@ const (
 
 	FiledCounts   Level = 5 // a denial stops an SDK's lower counts at any date, after a change of leaders too
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
+	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
 
 	latest Level = 5
 )
@@ -47,6 +48,7 @@ var introduced = map[Level][]string{
 	5: {
 		// Denials.
 		"DenialsCommand.file_counts", "Request.check_counts",
+		"Member.refills",
 
 		// Salvage, which needs no gate: nothing of it is stored, and release 0.4 finds no order in these.
 		"AdminOp.salvage", "Salvage.verdicts", "SalvageOrders.choose", "SalvageOrders.approved", "LostPartitions.tables",
