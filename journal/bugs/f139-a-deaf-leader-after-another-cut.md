@@ -8,3 +8,5 @@ With 7 s between the faults it was 1.05 s. Nothing was lost or refused: `e2e/scr
 **Cause.** Not established. In one slow round, the follower that had been cut off gave the leader up after 2.8 s, and the other after 0.4 s. So its link probably still counted as late, which earns a peer that goes on sending a reprieve (`peers/tracker.go`).
 
 **It is open.** No fix has been tried. `TestNoWriteWaitsLongForADeafLeaderAfterAnotherCut` is marked as expected to fail.
+
+**In the simulation.** Shorter [gaps between inquiries](../checking-every-throttle.md#what-was-built) reshuffled seed 1000620092 into this shape, and it is marked. The follower whose cut had ended 1.5 s earlier gave the deaf leader up after 1.0 s, and the other after 0.35 s. A quiet key's writes stopped for 1.8 s.

@@ -20,7 +20,9 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{}
+var knownSeeds = map[uint64]knownFailure{
+	1000620092: {"F139", StaysUp},
+}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, RebootServes, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
@@ -99,7 +101,7 @@ func TestAnEmptyCatalogDeniesNoTableOfNodesThatHaveJustJoined(t *testing.T) {
 func TestSeedsThatOnceWaitedBehindABacklog(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{661216, 661265, 661292, 661564, 1000620092, 5000900016, 5000900026} {
-		if err := Run(seed, nil).Err(); err != nil {
+		if err := verdict(Run(seed, nil)); err != nil {
 			t.Error(err)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // The verdict holds the promises: no write is unknown without a fault, and no retry is throttled whose write took effect.
@@ -44,4 +46,14 @@ func retryHotKeysAroundFaults(t *testing.T, at time.Duration) {
 			})
 		}
 	}
+}
+
+// This is the second run of TestSeedsWithAColdDisk, with every throttled write checked, as it is if it has an ID.
+func TestACheckedRefusalWaitsForOnlyOneReadOfAColdDisk(t *testing.T) {
+	if knownbug.Fails(t, "F330", "a hot key's request does not wait long") {
+		return
+	}
+	s, _ := scenarioOf(firstColdSeed + 1)
+	s.OwnIDs = true
+	Play(t, s)
 }

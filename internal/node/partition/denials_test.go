@@ -29,7 +29,8 @@ func (t *table) denyMany(hash uint64, n int) {
 func TestAStormOfDenialsTakesBoundedRoomAndCostsOnlyItsKey(t *testing.T) {
 	tb := newTable()
 	tb.denyMany(hashOf(key), 10*DenialsKept)
-	if kept := 1000 * tb.stored(store.Requests); kept < DenialsKept || kept > 2*(DenialsKept+1000) {
+	const keysOfAThousand = 1 + 1000 // their block, and since they are retries, one for each
+	if kept := 1000 * tb.stored(store.Requests) / keysOfAThousand; kept < DenialsKept || kept > 2*(DenialsKept+1000) {
 		t.Errorf("%d denials are kept", kept)
 	}
 	aged := func(w write, ms uint32) wire.Refusal {
