@@ -37,3 +37,7 @@ func TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog(t *testing.T) {
 func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {
 	check(t, "case-revoked-key", "--promise", "59")
 }
+
+func TestAKilledFollowerResumesThoughItsDatabaseIsAhead(t *testing.T) {
+	play(t, "catalog/killed_follower_must_join_anew.py")
+}

@@ -22,3 +22,5 @@ A process of 0.4 ignores the two new fields of a standing, and waits as before.
 **Measured.** With the same slow writes, control served again in 3 runs of 3, about 2 s after the restart.
 
 **Tests.** `TestAFollowerWhoseDatabaseIsAheadOfItsLogCountsBesideADeadLeader`, and the witnesses in `TestWhoMayFound`.
+
+**Afterwards.** A witness must join anew, which is [H400](h400-a-killed-follower-must-join-anew.md). In the innocent case the process now resumes.

@@ -27,6 +27,7 @@ func stamped(value []byte) []byte {
 // progress is how far a database has got.
 type progress struct {
 	applied      uint64 // the index of the last entry, by its own account
+	appliedTerm  uint64 // Raft's term of that entry
 	termRevision int64  // of termKey; only commits that name it take effect
 	stamp        []byte // of the last write; nil if release 0.2 made that
 }

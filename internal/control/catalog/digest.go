@@ -124,6 +124,9 @@ func checkDatabase(path string) (p progress, err error) {
 			if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
 				p.applied = binary.BigEndian.Uint64(index)
 			}
+			if term := meta.Get(schema.MetaTermKeyName); len(term) == 8 {
+				p.appliedTerm = binary.BigEndian.Uint64(term)
+			}
 		}
 		if revisions := tx.Bucket(schema.Key.Name()); revisions != nil {
 			return cmp.Or(checkRevisions(revisions, &p), checkCompactions(tx, revisions))

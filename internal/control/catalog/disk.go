@@ -100,7 +100,7 @@ func isNoRoom(err error) bool {
 }
 
 func etcdLogger(cfg Config, marker *marker) *zap.Logger {
-	return zap.New(logBridge{},
+	return zap.New(zapcore.NewTee(logBridge{}, saveWatcher{zapcore.NewNopCore(), marker.beforeSaving}),
 		zap.WithFatalHook(lastRites{cfg.StartAfresh, marker, zapcore.WriteThenFatal}),
 		zap.WithPanicHook(lastRites{cfg.StartAfresh, marker, zapcore.WriteThenPanic}))
 }

@@ -89,6 +89,7 @@ func (m *Member) start(c *embed.Config) (*etcd, error) {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	e := &etcd{Etcd: embedded, dir: c.Dir, marker: m.marker, peers: servePeers(listener, embedded, m.isAnother, m.marker.advance, m.suspectLeader)}
+	m.marker.member.Store(e)
 	if err := syncFolders(c.Dir); err != nil {
 		e.stop()
 		return nil, err

@@ -144,7 +144,10 @@ func (m *Member) prove() (err error) {
 		return err
 	}
 	switch last, err := readLog(dir); {
-	case err == nil:
+	case err == nil || m.marker.excuses(err):
+		if err != nil {
+			slog.Info("catalog: the last process ended between a save of its database and a write to its log", "leaving", err)
+		}
 		m.hasLog.Store(true)
 		m.latest.Store(&dir)
 		if resumes {

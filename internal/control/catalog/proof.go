@@ -30,7 +30,8 @@ type logPosition struct {
 // A markText is what the mark holds.
 type markText struct {
 	logPosition
-	Version int // of the protocol between the processes of the member's cluster; release 0.2 wrote none
+	Version int    // of the protocol between the processes of the member's cluster; release 0.2 wrote none
+	Saved   uint64 // its database holds no later entry. See ahead.go
 }
 
 // No log reaches this mark. It lets no member resume, and tells the next process too that its disk is behind.
@@ -45,11 +46,13 @@ const unreachableMark = `{"Member": "none"}`
 type marker struct {
 	root   string
 	file   *mark.File
-	behind atomic.Bool // the disk had not reached the mark that this process found, and has yet to catch up
+	behind atomic.Bool          // the disk had not reached the mark that this process found, and has yet to catch up
+	member atomic.Pointer[etcd] // the last that was started
 
 	mu     sync.Mutex
 	at     logPosition // with no Member while none may resume
 	marked bool        // the file says so too
+	saved  uint64      // as in markText
 }
 
 // openMarker also returns the folder that the mark proves to be the latest, or "", and whether its member may resume.
@@ -82,7 +85,7 @@ func openMarker(root, path string) (_ *marker, latest string, resumes bool, _ er
 	if want.Version != link.Version {
 		return m, latest, false, nil
 	}
-	m.at, m.marked = want.logPosition, true
+	m.at, m.marked, m.saved = want.logPosition, true, want.Saved
 	return m, latest, true, nil
 }
 
@@ -91,7 +94,7 @@ func (m *marker) follow(dir string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if member := filepath.Base(dir); m.at.Member != member {
-		m.at, m.marked = logPosition{Member: member}, false
+		m.at, m.marked, m.saved = logPosition{Member: member}, false, 0
 		m.advanceLocked()
 	}
 }
@@ -100,7 +103,7 @@ func (m *marker) follow(dir string) {
 func (m *marker) withdraw() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.at, m.marked = logPosition{}, false
+	m.at, m.marked, m.saved = logPosition{}, false, 0
 	m.file.Set(nil)
 }
 
@@ -118,15 +121,19 @@ func (m *marker) advanceLocked() {
 	for range tries {
 		if end, err := m.end(); err == nil {
 			if end != m.at || !m.marked {
-				text, _ := json.Marshal(markText{end, link.Version}) // it can't fail
-				m.file.Set(text)
+				m.at, m.marked = end, true
+				m.write()
 			}
-			m.at, m.marked = end, true
 			return
 		}
 	}
 	m.marked = false
 	m.file.Set(nil)
+}
+
+func (m *marker) write() {
+	text, _ := json.Marshal(markText{m.at, link.Version, m.saved}) // it can't fail
+	m.file.Set(text)
 }
 
 func (m *marker) walDir(member string) string { return datadir.ToWALDir(filepath.Join(m.root, member)) }

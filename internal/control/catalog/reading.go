@@ -73,15 +73,19 @@ func readLog(dir string) (log, error) {
 	case isFailedCall(err):
 		return log{}, err
 	case db.applied > max(l.index, 1): // transplant gives a new database one entry, before it has a log
-		// No checksum covers a record's length, and a wrong one passes for the log's end. Or nothing is wrong:
-		// etcd lets a follower apply what a majority has committed while it is still writing that to its own log.
-		return l, fmt.Errorf("its database ends at entry %d, and its log at entry %d", db.applied, l.index)
+		return l, cmp.Or[error](err, aheadError{db.applied, l.index})
 	case len(segments) == 0: // a database that is unfinished may be all that a crash left of a first start
 		return l, nil
 	case err == nil && db.applied < l.start:
 		return l, fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", db.applied, l.start)
 	}
-	return l, cmp.Or(err, db.check(l.entries))
+	if err != nil {
+		return l, err
+	}
+	if err = db.check(l.entries); err != nil && db.appliedTerm > l.term { // a later leader's entries were about to replace the log's last
+		return l, aheadError{db.applied, l.index}
+	}
+	return l, err
 }
 
 func (l *log) readSegments() (err error) {
