@@ -140,6 +140,18 @@ func (c *claim) CallAs(ctx context.Context, id, target string, in, out any) erro
 	}
 }
 
+// explain is for an error in filling the table, which may advise deleting it. A run that has lost its claim
+// must not say that: another may have ended the import, and the table may be in use.
+func (c *claim) explain(ctx context.Context, err error) error {
+	_, lost := c.lease(ctx, time.Now())
+	if client.IsType(lost, "ResourceNotFoundException") {
+		return errRemade
+	} else if lost != nil && !errors.Is(err, errRemade) {
+		return lost
+	}
+	return err
+}
+
 // release ends the import. A run that began just then has either found the source's tag gone, or is found here.
 func (c *claim) release(ctx context.Context) error {
 	if _, err := c.lease(ctx, time.Now()); err != nil {

@@ -135,3 +135,20 @@ func TestALeaseNamesItsTableAndEnds(t *testing.T) {
 		t.Errorf("the lease is %+v: %v", lease, err)
 	}
 }
+
+// D401.
+func TestAnImportThatWasOvertakenDoesNotAdviseDeletingTheTable(t *testing.T) {
+	dir, _ := writeExport(t, 10)
+	f := new(fakeCluster)
+	f.before = func(c fakeCall) error {
+		if !c.isWrite() {
+			return nil
+		}
+		f.setBefore(nil)
+		loadWhole(t, f, dir, t.TempDir(), 10)
+		return rejection("ValidationException") // as by an index that the application has added since
+	}
+	if _, err := load(t, f, dir, t.TempDir()); err != errTakenOver {
+		t.Errorf("it ended with %v", err)
+	}
+}

@@ -148,7 +148,7 @@ func (t *tableCopy) run(ctx context.Context) error {
 		t.Skipped.Add(t.saved.Items)
 		if t.description.TableID != "" {
 			return nil
-		} else if err := t.verify(ctx); err != nil {
+		} else if err := t.verify(ctx, errMayBeInUse); err != nil {
 			return fmt.Errorf("the source gives no TableId, so only its items could show that an earlier run has copied it: %w", err)
 		}
 		return nil
@@ -163,12 +163,13 @@ func (t *tableCopy) run(ctx context.Context) error {
 	if t.Skipped.Add(t.saved.Items); t.saved.Cursors == nil {
 		t.saved.Cursors = make([]cursor, parts)
 	}
-	for _, step := range []func(context.Context) error{t.copyItems, t.verify, t.finish} {
-		if err := step(ctx); err != nil {
-			return err
-		}
+	if err = t.copyItems(ctx); err == nil {
+		err = t.verify(ctx, errChanged)
 	}
-	return nil
+	if err != nil {
+		return t.claim.explain(ctx, err)
+	}
+	return t.finish(ctx)
 }
 
 // measure goes by the first page, since the sizes that DynamoDB reports can be six hours old.
@@ -188,6 +189,8 @@ func (t *tableCopy) measure(ctx context.Context) (parts int, budget int64, _ err
 
 // errChanged is for a copy that no repeat can mend: a key that has gone from the source is not known by name.
 var errChanged = errors.New("stop whatever writes to it at either end, delete it in this cluster, and run the command again")
+
+var errMayBeInUse = errors.New("either the source is another table, or one of the two has been written to since. Nothing was changed")
 
 func (t *tableCopy) copyItems(ctx context.Context) error {
 	err := scan(ctx, t.source(), t.Name, slices.Clone(t.saved.Cursors), func(ctx context.Context, segment int, items []json.RawMessage, next cursor) error {
@@ -229,7 +232,7 @@ func (t *tableCopy) add(ctx context.Context, text json.RawMessage) error {
 }
 
 // verify reads both tables afresh, and so also notices a source that has changed during the copy.
-func (t *tableCopy) verify(ctx context.Context) error {
+func (t *tableCopy) verify(ctx context.Context, advice error) error {
 	began, parts := time.Now(), max(len(t.saved.Cursors), 1)
 	there, here := &digest{expiresBy: t.expiresBy, began: began}, &digest{expiresBy: t.expiresBy, began: began}
 	both, reading := errgroup.WithContext(ctx)
@@ -242,7 +245,7 @@ func (t *tableCopy) verify(ctx context.Context) error {
 	want, _ := there.split(now)
 	got, expiring := here.split(now)
 	if got != want {
-		return fmt.Errorf("the %d items here differ from the source's %d: %w", got.items, want.items, errChanged)
+		return fmt.Errorf("the %d items here differ from the source's %d: %w", got.items, want.items, advice)
 	}
 	t.saved.Items, t.saved.Expiring = got.items+expiring, expiring
 	return nil

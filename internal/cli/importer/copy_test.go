@@ -119,3 +119,16 @@ func TestItemsWhoseDatesAreTooOldToExpireAreVerified(t *testing.T) {
 		}
 	}
 }
+
+// D402.
+func TestOnlyAPageCanEndAScan(t *testing.T) {
+	for answer, isPage := range map[string]bool{
+		`{"Items":[]}`: true, `{"Count":0}`: true, `{"Items":[{}],"Count":1}`: true,
+		`{}`: false, `null`: false, `{"__type":"InternalServerError"}`: false, `{"Count":3}`: false, `{"Items":[{}],"Count":2}`: false,
+	} {
+		source := sourceAt(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, answer) })
+		if _, next, err := readPage(t.Context(), source, "players", 0, 1, cursor{}); next.Ended != isPage || (err == nil) != isPage {
+			t.Errorf("%s gave %+v: %v", answer, next, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -227,4 +228,47 @@ func TestAnUnfinishedImportIsNotCopiedOn(t *testing.T) {
 	first := newCopier(t, sourceOf(t, `"ItemCount":1`, "ada"))
 	first.isKilledAt("PutItem")
 	newCopier(t, first.to).fails("unfinished")
+}
+
+// D401. The application has begun to use the table, so the run that wakes finds it unlike its source.
+func TestACopyThatWasOvertakenDoesNotAdviseDeletingTheTable(t *testing.T) {
+	for _, call := range []string{"PutItem", "Scan"} {
+		for _, overtaken := range []bool{true, false} {
+			c := newCopier(t, sourceOf(t, `"ItemCount":1`, "ada"))
+			c.to.before = func(next fakeCall) error {
+				if next.name != call {
+					return nil
+				}
+				if c.to.setBefore(nil); overtaken {
+					(&copier{t, c.from, c.to, c.endpoint, t.TempDir(), c.budget}).succeeds()
+				}
+				c.to.table.items["bob"] = `{"pk":{"S":"bob"}}`
+				return nil
+			}
+			if _, err := c.run(); errors.Is(err, errTakenOver) != overtaken || errors.Is(err, errChanged) == overtaken {
+				t.Errorf("paused at its %s, and overtaken: %v. It ended with %v", call, overtaken, err)
+			}
+		}
+	}
+}
+
+// D401.
+func TestAFinishedCopyWhoseSourceHasNoIDIsNotCalledBrokenOnceInUse(t *testing.T) {
+	c := newCopier(t, sourceOf(t, `"TableId":""`, "ada"))
+	c.succeeds()
+	clear(c.to.table.items)
+	if _, err := c.run(); !errors.Is(err, errMayBeInUse) || errors.Is(err, errChanged) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+// D402.
+func TestATableThatIsBeingMadeOrDeletedIsNotCopied(t *testing.T) {
+	for _, status := range []string{"CREATING", "DELETING"} {
+		c := newCopier(t, sourceOf(t, fmt.Sprintf(`"TableStatus":%q`, status), "ada"))
+		if c.fails(status); c.to.table != nil {
+			t.Errorf("a table was made for one that is %s", status)
+		}
+	}
+	newCopier(t, sourceOf(t, `"TableStatus":"UPDATING"`, "ada")).succeeds()
 }

@@ -159,7 +159,7 @@ func (f *fakeCluster) serve(c fakeCall, flaky bool) ([]byte, error) {
 		for _, text := range t.items {
 			items = append(items, json.RawMessage(text))
 		}
-		out["Items"] = items
+		out["Items"], out["Count"] = items, len(items)
 	default:
 		t.change(in)
 		out = t.describe()

@@ -57,7 +57,7 @@ func (im *Import) Run(ctx context.Context) (Outcome, error) {
 	var position int64
 	for _, f := range im.Export.files {
 		if position, err = im.load(ctx, d, f, position, contents.replaced); err != nil {
-			return Outcome{}, fmt.Errorf("%s: %w", f.path, err)
+			return Outcome{}, d.claim.explain(ctx, fmt.Errorf("%s: %w", f.path, err))
 		}
 	}
 	err = d.finish(ctx)

@@ -71,6 +71,8 @@ func survey(ctx context.Context, from Caller, name string) (*Plan, error) {
 	p, err := planFrom(name, answer.Table)
 	if err != nil {
 		return nil, err
+	} else if status := p.description.TableStatus; status == "CREATING" || status == "DELETING" {
+		return nil, fmt.Errorf("the source's table is %s, so it may lack items", status)
 	}
 	var backups struct {
 		ContinuousBackupsDescription struct {

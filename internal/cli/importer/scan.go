@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -32,10 +33,18 @@ func readPage(ctx context.Context, c Caller, table string, segment, segments int
 	}
 	var page struct {
 		Items            []json.RawMessage
+		Count            *int
 		LastEvaluatedKey map[string]json.RawMessage
 	}
-	if err := call(ctx, c, "Scan", in, &page); err != nil || len(page.LastEvaluatedKey) == 0 {
-		return page.Items, cursor{Ended: err == nil}, err
+	switch err := call(ctx, c, "Scan", in, &page); {
+	case err != nil:
+		return nil, at, err
+	case page.Items == nil && page.Count == nil: // or any other answer would pass for the table's end, in verifying too
+		return nil, at, errors.New("its answer to a Scan has neither Items nor a Count")
+	case page.Count != nil && *page.Count != len(page.Items):
+		return nil, at, fmt.Errorf("its answer to a Scan has %d items, and a Count of %d", len(page.Items), *page.Count)
+	case len(page.LastEvaluatedKey) == 0:
+		return page.Items, cursor{Ended: true}, nil
 	}
 	after, err := json.Marshal(page.LastEvaluatedKey)
 	return page.Items, cursor{After: after}, err
