@@ -304,6 +304,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | a limit |
 | [D390](d390-clones-share-request-ids.md) | copies of one client process share request IDs, so their equal writes count as one | a limit |
 | [D391](d391-a-copy-whose-source-loses-an-item.md) | a stopped copy can add an item that has left its source | a limit |
+| [D401](d401-an-overtaken-copy-says-delete.md) | an overtaken copy told its operator to delete a table that was in use | fixed |
+| [D402](d402-any-answer-ends-a-scan.md) | a copy took any answer with status 200 for the end of its source | fixed |
 | [D122](d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
 | [D131](d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
