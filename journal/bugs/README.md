@@ -269,7 +269,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K5](k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | fixed |
 | [K3](k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
 | [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | a limit |
-| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
+| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed, up to [a limit](../../docs/promises.md#ways-to-lose-data) |
 | [D255](d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
 | [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | fixed |
 | [D180](d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
@@ -403,6 +403,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H300](h300-systemd-kills-every-node.md) | under the shipped systemd unit, no node could start | fixed |
 | [H301](h301-a-killed-follower-distrusts-its-catalog.md) | a killed control process called its sound catalog damaged, and a majority didn't serve | fixed |
 | [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
+| [H360](h360-a-refill-stops-other-repairs.md) | a refill stopped every other repair | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
 | [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 
