@@ -45,3 +45,7 @@ func TestOneOldNodeLetsAnEmptyCatalogDenyNothing(t *testing.T) {
 func TestARunningRouterRejectsNoKeyBesideAnEmptyCatalogAndEmptyNodes(t *testing.T) {
 	replay(t, "catalog/running_router_believes_a_new_cluster.py")
 }
+
+func TestAKilledFollowerResumesThoughItsDatabaseIsAhead(t *testing.T) {
+	play(t, "catalog/killed_follower_must_join_anew.py")
+}

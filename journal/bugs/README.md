@@ -269,7 +269,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K5](k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | fixed |
 | [K3](k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
 | [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | a limit |
-| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
+| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed, up to [a limit](../../docs/promises.md#ways-to-lose-data) |
 | [D255](d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
 | [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | fixed |
 | [D180](d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
@@ -304,6 +304,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | a limit |
 | [D390](d390-clones-share-request-ids.md) | copies of one client process share request IDs, so their equal writes count as one | a limit |
 | [D391](d391-a-copy-whose-source-loses-an-item.md) | a stopped copy can add an item that has left its source | a limit |
+| [D401](d401-an-overtaken-copy-says-delete.md) | an overtaken copy told its operator to delete a table that was in use | fixed |
+| [D402](d402-any-answer-ends-a-scan.md) | a copy took any answer with status 200 for the end of its source | fixed |
 | [D122](d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
 | [D131](d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
@@ -404,6 +406,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
 | [H360](h360-a-refill-stops-other-repairs.md) | a refill stopped every other repair | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
+| [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 
 **Tools**
 
