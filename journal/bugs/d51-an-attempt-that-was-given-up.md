@@ -164,3 +164,4 @@ The rule was one line. The work was in finding such a denial on the disk, after 
 **What remains is a limit**, and is not counted as fixed: case 1 under an application's own ID or a transaction's token, and case 2. Refusing the first would refuse every honest retry. Refusing the second would let a storm shut out its neighbours' slow clocks. In both the write still applies at most once.
 
 **Tests.** `TestADenialBindsEveryLaterLeader`, with a clock that is set back by minutes, and `TestUnderAnOwnIDALaterDateIsServedAfterADenialAndAppliesOnce` for the limit.
+`TestADenialStopsAHeldAttemptUntilItIsDropped` shows case 2. [The challenge](../limits-challenged.md#d52) has what else was tried.

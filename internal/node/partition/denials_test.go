@@ -18,12 +18,16 @@ func (t *table) denyMany(hash uint64, n int) {
 			binary.BigEndian.PutUint64(name[:], uint64(n+i))
 			list.Add(hash, name, wire.NewAttempt(t.now().Unix(), 2))
 		}
-		t.elapsed += time.Millisecond
-		cmd := list.Command(true)
-		cmd.ClockMs = t.clockMs()
-		t.at(hash).state.Applied++
-		t.at(hash).apply(cmd)
+		t.logDenials(hash, &list)
 	}
+}
+
+func (t *table) logDenials(hash uint64, list *DenialList) {
+	t.elapsed += time.Millisecond
+	cmd := list.Command(true)
+	cmd.ClockMs = t.clockMs()
+	t.at(hash).state.Applied++
+	t.at(hash).apply(cmd)
 }
 
 func TestAStormOfDenialsTakesBoundedRoomAndCostsOnlyItsKey(t *testing.T) {
@@ -44,4 +48,18 @@ func TestAStormOfDenialsTakesBoundedRoomAndCostsOnlyItsKey(t *testing.T) {
 
 	tb.wait(time.Hour)
 	expect(t, tb.stored(store.Requests), 0)
+}
+
+// D52, a limit. The held attempt is new to its router, as behind a proxy that has kept it.
+func TestADenialStopsAHeldAttemptUntilItIsDropped(t *testing.T) {
+	for later, want := range map[int]wire.Refusal{DenialsKept: wire.Refusal_BUSY, 3 * DenialsKept: wire.Refusal_NOT_REFUSED} {
+		tb := newTable()
+		held := increment(key).as("held").signed(tb.now()).request()
+		held.Attempt, held.CheckDenials = 1, true
+		var list DenialList
+		list.Add(held.Hash, requestOf(held).name, wire.NewAttempt(tb.now().Unix(), 2))
+		tb.logDenials(held.Hash, &list)
+		tb.denyMany(held.Hash, later)
+		expect(t, tb.serve(held).Refusal, want)
+	}
 }
