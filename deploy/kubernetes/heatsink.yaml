@@ -46,7 +46,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: control}}}
       containers:
         - name: control
-          image: heatsink:0.4.0
+          image: heatsink:0.5.0
           args: [control]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
@@ -107,7 +107,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: node}}}
       containers:
         - name: node
-          image: heatsink:0.4.0
+          image: heatsink:0.5.0
           args: [node]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
@@ -166,7 +166,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: router}}}
       containers:
         - name: router
-          image: heatsink:0.4.0
+          image: heatsink:0.5.0
           args: [router]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
