@@ -77,12 +77,6 @@ func (c *call) attempt() attempt {
 	return attemptOf(&c.http.Header)
 }
 
-// mayBeRetry reports whether the client itself may have made an earlier attempt. Whoever sets its own ID doesn't tell.
-func mayBeRetry(c *call) bool {
-	attempt := c.attempt()
-	return attempt == laterAttempt || attempt == anyAttempt
-}
-
 // placeAttempt gives a write its date and count. Under an application's own ID an SDK's count begins again with each call, and so orders only that call's attempts.
 func placeAttempt(c *call, write *wire.Request) *wire.Request {
 	count, _ := sdkCount(&c.http.Header)
