@@ -63,7 +63,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D41](d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](../catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
 | [D43](d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
-| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
+| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | fixed, up to [a limit](../../docs/promises.md#retries-and-late-copies) |
 | [D53, D54](../retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](../retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [Unknown on a slow disk](writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
@@ -343,6 +343,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D204](d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | fixed |
 | [D205](d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
 | [H190](h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | fixed |
+| [F330](f330-a-refusal-waits-for-a-cold-disk.md) | on a very slow disk, a hot key's write can wait for two reads to be throttled | **open** |
 | [F139](f139-a-deaf-leader-after-another-cut.md) | writes can wait 1.9 s after a one-way cut that closely follows another cut | **open** |
 | [D290](d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
 | [F138](f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
