@@ -63,7 +63,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D41](d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](../catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
 | [D43](d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
-| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
+| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | fixed, up to [a limit](../../docs/promises.md#retries-and-late-copies) |
 | [D53, D54](../retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](../retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [Unknown on a slow disk](writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
@@ -304,6 +304,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | a limit |
 | [D390](d390-clones-share-request-ids.md) | copies of one client process share request IDs, so their equal writes count as one | a limit |
 | [D391](d391-a-copy-whose-source-loses-an-item.md) | a stopped copy can add an item that has left its source | a limit |
+| [D401](d401-an-overtaken-copy-says-delete.md) | an overtaken copy told its operator to delete a table that was in use | fixed |
+| [D402](d402-any-answer-ends-a-scan.md) | a copy took any answer with status 200 for the end of its source | fixed |
 | [D122](d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
 | [D131](d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
@@ -341,6 +343,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D204](d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | fixed |
 | [D205](d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
 | [H190](h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | fixed |
+| [F330](f330-a-refusal-waits-for-a-cold-disk.md) | on a very slow disk, a hot key's write can wait for two reads to be throttled | **open** |
 | [F139](f139-a-deaf-leader-after-another-cut.md) | writes can wait 1.9 s after a one-way cut that closely follows another cut | **open** |
 | [D290](d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
 | [F138](f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
@@ -405,6 +408,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H420](h420-a-founding-that-is-cut-short.md) | a founding or a first start of `dev` that was cut short could not be resumed | fixed |
 | [H421](h421-emptied-machines-finish-an-upgrade.md) | emptied control beside one emptied node finished an upgrade, and stopped every process of 0.4 | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
+| [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 
 **Tools**
 
