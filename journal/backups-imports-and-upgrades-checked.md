@@ -29,6 +29,8 @@ All three are fixed. No write was lost or applied twice.
 
 **Failed backups.** After a reboot and after a lost catalog, they were listed as `FAILED`, could not be restored, and didn't keep their table from being deleted. Deleting one left only its tombstone. The schedule went on at once.
 
+**A shared store.** A second cluster, of this release or of 0.4, restored a backup while the store's dates were a day behind, a day ahead, or stood still. `DeleteBackup` and `backup-sets delete` were refused, also just after a restart of control, and the schedule let the set outlive its keep. All six restores ended whole, and each backup could then be deleted.
+
 **Imports.** These ended with the right items, tags and budgets:
 
 - two runs at once, from one folder and from two
@@ -47,4 +49,4 @@ All three are fixed. No write was lost or applied twice.
 
 ## Not tried
 
-A copy of a running cluster, wrong clocks in the store, system call filters and one table's history were only run through the scripts that had first shown their bugs, and read. Nothing waited out the 25 or 41 minutes of a restored table, or the 10 of a notice.
+A copy of a running cluster, system call filters and one table's history were only run through the scripts that had first shown their bugs, and read. Nothing waited out the 25 or 41 minutes of a restored table, or the 10 of a notice.
