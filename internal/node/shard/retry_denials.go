@@ -5,6 +5,7 @@ import (
 
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // denialGap is longer than proofGap, because an entry goes to both followers and a round of heartbeats to one.
@@ -13,13 +14,17 @@ const denialGap = proofGap * 3 / 2
 // hurriedGap is for a refusal that has already taken up to queue.HotPatience. With a whole denialGap on top, it would take over 50 ms.
 const hurriedGap = denialGap / 3
 
+// Each denial holds one of a client's connections until it is committed. So an entry that has fullEntry of them doesn't wait for its gap,
+// unless entriesUnderWay are still being committed: slow disks and full links then get fewer and larger ones. See journal/checking-every-throttle.md.
+const fullEntry, entriesUnderWay = 8, 2
+
 // diskPatience is how long a denial waits for the disks, once the followers have shown that the network isn't what holds it up.
 const diskPatience = 2 * silenceLimit
 
 // A denialLog commits a leader's denials before routers hear of them, so that its successors keep its word (partition/denials.go).
 // That also proves that it had no successor yet.
 //
-// They go with the partition's next writes, and so share their messages and syncs. Without any, they get an entry once in denialGap.
+// They go with the partition's next writes, and so share their messages and syncs. Without any, they get an entry once in denialGap, or once they fill one.
 type denialLog struct {
 	next      *denialEntry   // nil if there are none to propose
 	logged    []*denialEntry // oldest first
@@ -56,7 +61,10 @@ func (d *denialLog) join(l *leadership, hurried bool, done func(wire.Finding)) *
 
 // aloneAt is when the next entry goes even without writes.
 func (d *denialLog) aloneAt() time.Duration {
-	if d.next.hurried {
+	switch {
+	case d.next.Len() >= fullEntry && len(d.logged) < entriesUnderWay:
+		return 0
+	case d.next.hurried:
 		return d.nextAlone - denialGap + hurriedGap
 	}
 	return d.nextAlone
@@ -74,7 +82,7 @@ func (d *denialLog) propose(l *leadership, afterWrites bool) {
 	case !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL):
 		d.dismiss(wire.Unrecorded)
 	case !afterWrites && l.s.now < d.aloneAt():
-	case l.command(e.Command(), d.applied):
+	case l.command(e.Command(l.s.host.Level().Allows(level.FiledCounts)), d.applied):
 		e.due, d.nextAlone = l.s.now+silenceLimit, l.s.now+denialGap
 		d.next, d.logged = nil, append(d.logged, e)
 	default:
