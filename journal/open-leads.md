@@ -1,28 +1,59 @@
 # Leads that nobody has settled
 
-Independent testers left these, at `82ef80ec`, at `b12e3428` and just after. None has been repeated with a control, so none is a known issue yet.
+None has been repeated with a control, or each is a gap in what was tried. So none is a known issue yet.
 
-**From reading**
+## The main job
 
-- If a copy of a cluster finishes a backup set and the original never does, the set holds the copy's writes.
-- `import --from` doesn't wait for the target's own indexes to catch up. That is so, but no promise seems to ask it: a global index may lag after any write.
-- A deposed control process that was paused while it published a backup may delete the files that its successor has written. A second reader agrees, if the backup had also lost a file or the catalog had gone back, so that it was rewritten during the pause.
-- A set is still listed as complete once one of its backups has been deleted. The schedule isn't misled.
+- **The simulation's scenarios send first attempts unchecked**, unless they set `OwnIDs`. No router does that any more, so the scorecard understates what a throttled write costs. Mend this before judging any change to fairness. With `mayRepeat := o.Write` in `sim/scenario.go`, the cold disk shows F330, and seed 2 of `TestSteadyKeysWithDearerItemsAreNotRefusedAsASurgeShifts` refuses 1 bystander of 13,469, untraced.
+- **Scenarios pass partly by their draws.** They make the escrow's deposits in no time. When those crossed the network, [six of the first 172 tests](founding.md#the-escrow-in-every-simulated-run) missed their limits. Any change that reshuffles them will meet such failures. Seed 313, outside CI's range, breaks a bystander's wait.
+- **A throttled write holds its connection for 5 to 10 ms**, where it was 1. A pool of 50 fills at 5,000 to 10,000 throttles a second, and a refusal costs 30 to 65 µs more. [The next design](checking-every-throttle.md#what-was-built) is for leaders to log denials by lot ahead of time.
+- In `write-storm`, bystanders' p99 rises 1.8 to 41 times. The target is 1.1.
+- During splits, about 1 hot write in 400,000 is `unreachable`, as in 0.4.
+- A flood of batches over budget is now decoded, and has not been timed.
+- `TestACrowdOfHotIndexKeysCostsOnlyItself` had 28 refusals once on overloaded cores, against a limit of 5. Alone it had 4.
+
+## Limits that could be lifted
+
+[Each was judged](limits-challenged.md) to break no promise, and each has a design.
+
+- K13: a node deletes its old copy of a split that it missed, even after the other two disks have gone. It needs an owner for leftover data.
+- D391: a stopped copy's held write of an item that has since left its source. It needs a fence at the leaders, as following a source's stream will.
+- K21: a token that is reused in another table. It needs a table for tokens.
+- `salvage --keep` can't keep a write that rests on an entry which the salvage voids. It lists those as `Unkeepable`. The converse, that a voided write takes effect, was only reasoned.
+
+## From reading
+
 - Merges that mix volumes of request IDs may keep those from ever being forgotten.
 - A backfill may queue behind a lagging index's changes.
 - A dead router's slow lock, if only eventually consistent reads meet it, may last 4 s.
+- A comparison covers items and global indexes' entries, but not local indexes, expiry entries or request IDs. A write or a move before the first pass can erase a difference. One disputed item stops its table's full scans and backups, and so `backup-all`.
+- Deleting a `FAILED` backup in a copy of a cluster deletes the original's.
+- `catalog/ahead.go` learns of each save of the database from a line that bbolt logs. Look at it when etcd is upgraded.
 
-**Seen once or twice**
+## Seen once or twice
 
-- After a false start was undone, with both new nodes dead, a new table wasn't `ACTIVE` within 60 s.
 - Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
-- On full cores, transactions were `unreachable`, and one unknown, with no fault.
+- On full cores, transactions were `unreachable`, and one unknown, with no fault. The outside checker's `op-flicker` broke P33 once there.
 - A batch of 90 KB items with a local index, under announced keys, was refused as a hot key for 60 s.
-- A restore of a level-4 backup stayed `CREATING` for 90 s when its cluster went back to 0.3 meanwhile.
 - A `Query` of a global index that is keyed on its table's only key had a `LastEvaluatedKey` where no key could follow.
+- An import of 400 KB items took 3.0 s on a busy machine, against the 1.3 s in `docs/performance.md`. It now makes its table and checks every item first. Time it again.
+- A cluster of 0.4 that lost its catalog within a second of its first start waited for an operator.
+- `backup-sets delete` of a failed set is refused while another set is being made.
 
-**Not tried**
+## Not tried
 
+- The whole outside check (`e2e/promises/all`), the planted bugs and `.ci/explore` have not been run since 0.4.
+- Eight pinned seeds were reshuffled by the escrow. They pass, but may no longer show the cases that they were kept for.
+- Nothing on real processes has waited out the 10, 25 or 41 minutes on which imports and restores rely.
+- The comparison of replicas at 600 nodes, and a refill's real speed when it is shared among a zone.
+- The `kubectl run` command that founds a cluster, and systemd itself.
 - Stores of backups on S3 across an upgrade, old releases' `dev` folders, and the runbooks for alerts and a tournament's day.
-- Whether an import should check the count in `manifest-summary.json` when the list of files is missing.
 - Whether splits stop under a hot key that changes every second. By the code they do, at 1,000 partitions plus four times what the table needs.
+
+## Where the plans were wrong or silent
+
+- **Streams** have only their first step: [a deeper tree halves refills](history-on-disk.md), so history needs a tree of its own. The partitions' clocks, commit times and rows are not begun. A decision's reply is made before its entry applies, so it can't simply carry a commit time that applying assigns.
+- The interface that outside rigs follow doesn't yet name the backup status `FAILED`, `found --nodes`, or that a lost catalog of 0.2 or 0.3 needs `trust-disks`. Its "never applies twice, however late it comes" holds for one request's bytes, and not for a retry that is signed over 10 minutes later.
+- Derived IDs and a table's ID were [not enough for imports](imports.md#what-that-alone-would-have-left), so that package grew.
+- Checking every throttle [starved bystanders in small pools](checking-every-throttle.md#what-it-costs) until the gaps were shortened.
+- A partition's leader compares the digests, and not control, since only it knows which items were written meanwhile. That took 1,100 lines, not 400.
