@@ -20,7 +20,7 @@ The simulation prints every message of a seed. For the stage and for the layers,
 | A function for the next step, stored in the call | A reader can't list the states, and no table can check them |
 | **A stage for how far it has got** | Chosen. It is just what must survive a split or an election |
 
-The stage replaced `recalled`, `resting`, `inLog`, `ended` and the test of `admitter`. `moveTo` is the only place that changes it, and panics on an order that its table lacks. `told` stays apart, since a write that is overdue gets its reply while a job still has it. Five booleans remain, and none decides the next step.
+The stage replaced `recalled`, `resting`, `inLog`, `ended` and the test of `admitter`. `moveTo` is the only place that changes it, and panics on an order that its table lacks. `told` stays apart, since a write that is overdue gets its reply while a job still has it. Five other booleans remain, and none decides the next step.
 
 **A wrong guess.** We began with one last stage. But a deposed leader's write is released before its router is told, and releasing can run other calls. In between, the write must still count as in the log, or it could be told to try elsewhere. Hence `inDoubt`.
 
@@ -37,7 +37,7 @@ By their fields, the cycle came from four edges:
 | `Keyring` and `Revocations` knew each other | The keyring calls a function |
 | The outbox returned a `Plan`, which knows the whole controller | It returns `Work`, and `Flush` adds the plan |
 
-The list in `doc.go` is now the order, and a test reads it from there, so the two can't drift apart. The test goes by definitions and signatures. A part can still call upward through a function that it was given, and about a dozen do.
+The list in `doc.go` is now the order, and a test reads it from there, so the two can't drift apart. The test goes by definitions and signatures. A part can still call upward through a function that it was given, and several do.
 
 Packages would have meant exporting 247 names, so the layers are prefixes of files, as the shard's subjects are.
 
