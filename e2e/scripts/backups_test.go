@@ -1,10 +1,11 @@
 package scripts
 
 import (
-	"os"
 	"testing"
 
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/verdict"
 )
 
 func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
@@ -35,10 +36,10 @@ func TestNoRetryAppliesAgainAlongAnyPathOfNames(t *testing.T) {
 }
 
 func TestARestoreBesideTheLastReleaseLetsNoRetryApplyAgain(t *testing.T) {
-	if os.Getenv("HEATSINK_OLD") == "" {
-		t.Skip("HEATSINK_OLD must name a build of release 0.4")
-	}
-	play(t, "backups/restore_beside_the_last_release.py")
+	const release04 = "539f7ade"
+	cmd := script(t, "./run", "backups/restore_beside_the_last_release.py")
+	cmd.Env = append(cmd.Env, "HEATSINK_OLD="+clustertest.Release(t, release04))
+	verdict.Require(t, cmd)
 }
 
 func TestNoLongerDeletedBackupIsWrittenAgain(t *testing.T) {

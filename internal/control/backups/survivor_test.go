@@ -26,13 +26,13 @@ func (c *setCluster) addFile(name *wire.BackupName) string {
 // K12.
 func TestAScheduleLeavesNoSetAloneWhoseChecksumsAreWrong(t *testing.T) {
 	for contents, want := range map[string]int{"items": 1, "itemz": 2} {
-		withSets(t, Schedule{Every: day, Keep: day}, func(c *setCluster) {
-			c.elect(func(s *Sets) {
-				c.after(s, 0)
-			})
+		withSets(t, Schedule{Every: day, Keep: 2 * day}, func(c *setCluster) {
+			c.elect(func(s *Sets) { c.after(s, 0) })
+			c.schedule.Keep = day // so that the first two sets expire together
+			c.elect(func(s *Sets) { c.after(s, day) })
 			c.schedule.Keep = 0 // for now nothing is deleted
 			c.elect(func(s *Sets) {
-				c.check(os.WriteFile(c.addFile(c.firstBackup(c.after(s, day)[1])), []byte(contents), 0o600))
+				c.check(os.WriteFile(c.addFile(c.firstBackup(c.after(s, day)[2])), []byte(contents), 0o600))
 			})
 			c.schedule.Keep = day
 			c.elect(func(s *Sets) {

@@ -77,6 +77,11 @@ func TestAFullDiskCutsAnIdleLog(t *testing.T) {
 			if st.run(5 * time.Second); c.restart {
 				st.resume("b")
 			}
+			for _, name := range c.full {
+				if n := st.stored(name, store.Log); n < 10 {
+					t.Fatalf("%s has only %d entries before its disk fills, so the test shows nothing", name, n)
+				}
+			}
 			st.tell(Conditions{Disk: c.fullness}, c.full...)
 			st.run(5 * time.Second)
 			for _, name := range c.full {
