@@ -155,6 +155,7 @@ wrong answers don't suffer from that. Latencies do.
 **Finding bugs**
 
 - [eased-tests](eased-tests.md): the tests that had been eased, and what became of each
+- [replaced-tests-checked](replaced-tests-checked.md): an independent verdict on each test that was replaced or changed after 0.4
 - [tests-that-can-fail](tests-that-can-fail.md): verdicts for scripts, one rig, skips that fail CI, and `go test -short`
 - [open-leads](open-leads.md): suspicions that nobody has settled
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checking-transactions](checking-transactions.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)

@@ -1,0 +1,55 @@
+# Checking the tests that were replaced after 0.4
+
+A test that demands behaviour which a decision ends must be replaced by one as strict, and someone who didn't write the change must check that. This is that check, by a model, of the changes from `539f7ade` to `12f3c12f`.
+
+**How.** We read the difference in the tests, the simulation, the outside checker and `.ci`, and listed every test name that had gone (113) and every new skip and mark. For the scripts, we compared each test's arguments, and whether `.ci/run` runs it. None has left that run. The verdicts are from reading, unless a number is given. No bug was planted.
+
+## Wrongly weaker, and mended
+
+| test | what was wrong | now |
+|---|---|---|
+| `TestARestoreBesideTheLastReleaseLetsNoRetryApplyAgain` | CI always skipped it, for want of a build of 0.4. | It builds 0.4 from the history. It passed three runs of three, in 17 s, or 35 with the build. |
+| `TestAScheduleLeavesNoSetAloneWhoseChecksumsAreWrong` | With two sets in place of three, a schedule that deleted nothing beside a bad set would have passed. | It has three again, and one must go. |
+| `TestAFullDiskCutsAnIdleLog` | Its 200 writes, in place of 300, are right: a longer log is now cut early. But nothing showed that there was still a log to cut. | It checks that first. |
+| `.ci/skips` | It named `TestARefusalAllocatesNothing`, which has been renamed. So the raced run would have failed on an unlisted skip. | It has the new name. Every other test that it names exists. |
+
+## Wrongly weaker, and not mended
+
+**The simulation's scenarios no longer model the routers.** Unless a scenario sets `OwnIDs`, its first attempts are throttled without asking the leader, which routers now do only for a write with no ID. No assertion was lost, but these tests say little about the cost of [checking every throttle](checking-every-throttle.md#a-slow-disk). With that check in every scenario, two tests are known to fail. One is marked (F330). The other, `TestSteadyKeysWithDearerItemsAreNotRefusedAsASurgeShifts`, refuses one bystander of 13,469, and has no mark of its own. F6 is the same symptom in the same surge. The mend is `mayRepeat := o.Write` in `sim/scenario.go`, once those two are fixed.
+
+**Scenarios' deposits take no time** ([founding](founding.md)). That is as strict as 0.4, whose scenarios had no escrow, and runs with random faults do send deposits over the network. But it was done to keep the scenarios' random draws, after six tests had missed their limits under others. That amounts to choosing seeds. Those six hold for their draws, and not in general.
+
+**Pinned seeds have been reshuffled** by the escrow, the levels and the comparison of replicas. They pass, but nobody has shown that they still meet the cases for which they were pinned.
+
+## Weaker, by what a decision costs
+
+| test | what it no longer demands |
+|---|---|
+| `TestAStormOfShedRetriesMakesFewRequests` | 2,000 refusals may make 125 requests, not 40. They make 101. A refusal may take a round trip and 2 ms, not 10 ms. |
+| `TestAStormOfInquiriesTakesFewMessages` | 2,000 inquiries may take 1,008 messages, not 300. They take 1,004. These two pay for quicker refusals, and not for the check itself: up to 3.4 times the messages, and the bound now grows with the storm. |
+| `TestARefusalAllocatesNothingButItsInquiry` | A write with an ID may allocate six times. |
+| the tests of writes that meet an obstacle, and of two IDs | An SDK's retry may be *unknown*, a new table needn't refuse copies of rejected writes, and two IDs are rejected. |
+| `TestAServedTableIsNotTakenForUnopened` | Salvage needn't work without `trust-disks`, when two of three keepers are lost with the catalog. It must name that command. The faults, waits and final comparison of items are the same. |
+| the tests that ran without the escrow | Each runs with it, and as a cluster of 0.3. Some need `Trust`: where half of the keepers are gone, or an empty catalog has no deposit. Two set-ups place their table by full disks, since stopped keepers would now hold up its creation. |
+| the torture's and the checker's backups | One may fail if control's folders show another founding. Restarts and elections make none, so a failure after those is still a breach. |
+| the tests of backups in copies and lost catalogs | Unfinished ones fail, and aren't carried on. The copy must leave the store the same, byte for byte. |
+| the tests of tables that are restored without request IDs | First attempts needn't be served for 25 minutes. No test on real processes waits that out. |
+| the disk's tests of the move to the ring | The move no longer races with writes, since a store moves only as it opens. Power cuts and failed calls still strike that start. Two tests of Pebble's own log on a full disk are gone or use the ring, as every store that serves now does. |
+| the tests of levels below 4 | They are gone with those levels. The roll from the real 0.4 has the same load and verdict. |
+| the tests of imports into existing tables | Such an import is refused. |
+| `TestTheMeasuredJobsFit35MinutesOn32Cores` | It allows 35 minutes, not 30. It is a budget, and now counts the scripts and `-short`, which it had left out. |
+
+## As strict, or stricter
+
+- **`TestAGapAmongUnchainedWritesIsNoticed`** asked a lone store for the impossible, and was marked. It now wants a dispute from a real cluster, with no command. It removes one item, which is harder to notice than a lost file. It doesn't show that a store of 0.2 which has lost a log opens, or cover lost request IDs, which aren't compared.
+- **Salvage:** both choices are demanded, with the list of doubtful writes. The later copy must win. The test of pieces wants every write again.
+- **Marked tests that became limits or were fixed** (K8, K12, K13, K20, K21, K22, K32, D52, D124, D257) play the same story, and assert the exact outcome.
+- **False starts:** the tests that demanded one now demand no service until `found`.
+- **The scripts of restores** demand more: any refusal fails, or the retry must get 200. The 15 cases of the outside checker name the same promises as their wrappers did.
+- **Marks:** one whose bug no longer shows now fails. `TestSeedsThatOnceWaitedBehindABacklog` excused two promises in seven seeds, and now excuses one promise in one (F139).
+- **The allowance's test** counts the escrow's record, and the revocation's looks at every moment of its wait.
+- **`.ci/skips`** excuses nothing else that no part runs, but for the tests of `.ci/explore`, and one run whose store has finished with the file that the test removes.
+
+## Not read closely
+
+The importer's unit tests were rewritten on a new fake, and the scripts were moved onto one rig. We compared names and arguments, and read some of the scripts' later changes, but not every line. We read only part of the new tests of `found` and of restored tables, and not the replacement for D104.
