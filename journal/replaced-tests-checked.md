@@ -15,7 +15,15 @@ A test that demands behaviour which a decision ends must be replaced by one as s
 
 ## Wrongly weaker, and not mended
 
-**The simulation's scenarios no longer model the routers.** Unless a scenario sets `OwnIDs`, its first attempts are throttled without asking the leader, which routers now do only for a write with no ID. No assertion was lost, but these tests say little about the cost of [checking every throttle](checking-every-throttle.md#a-slow-disk). With that check in every scenario, two tests are known to fail. One is marked (F330). The other, `TestSteadyKeysWithDearerItemsAreNotRefusedAsASurgeShifts`, refuses one bystander of 13,469, and has no mark of its own. F6 is the same symptom in the same surge. The mend is `mayRepeat := o.Write` in `sim/scenario.go`, once those two are fixed.
+**The simulation's scenarios no longer model the routers.** Unless a scenario sets `OwnIDs`, its first attempts are throttled without asking the leader, which routers now do only for a write with no ID. No assertion was lost, but these tests say little about the cost of [checking every throttle](checking-every-throttle.md#a-slow-disk). We put that check in every scenario (`mayRepeat := o.Write` in `sim/scenario.go`), and ran 113 of the tests that play them. The families of seeds, whose cold disk is F330, and the tests of `admission` were left out. Three failed, which pass as they are:
+
+| test | with the check |
+|---|---|
+| `TestSteadyKeysWithDearerItemsAreNotRefusedAsASurgeShifts` | Seed 2 refuses one bystander of 13,469, as F6 does in the same surge. |
+| `TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks` | One bystander's put is throttled as a hot key's by its router, after 0.6 s. |
+| `TestNoSeedKeepsABystanderWaitingAsASurgeOn300KeysFillsTheLinks` | In seed 7, of 32 seeds, 91 bystanders wait long. F1 does that in about one seed of 90. |
+
+None was traced. The check changes the random draws too, so they may be older, rare cases, and not its cost. They have no marks of their own, and the scenarios stay as they are until they are mended.
 
 **Scenarios' deposits take no time** ([founding](founding.md)). That is as strict as 0.4, whose scenarios had no escrow, and runs with random faults do send deposits over the network. But it was done to keep the scenarios' random draws, after six tests had missed their limits under others. That amounts to choosing seeds. Those six hold for their draws, and not in general.
 
