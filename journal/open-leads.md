@@ -4,7 +4,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## The main job
 
-- **The simulation's scenarios send first attempts unchecked**, unless they set `OwnIDs`. No router does that any more, so the scorecard understates what a throttled write costs. Mend this before judging any change to fairness. With `mayRepeat := o.Write` in `sim/scenario.go`, the cold disk shows F330, and seed 2 of `TestSteadyKeysWithDearerItemsAreNotRefusedAsASurgeShifts` refuses 1 bystander of 13,469, untraced.
+- **The simulation's scenarios send first attempts unchecked**, unless they set `OwnIDs`. No router does that any more, so the scorecard understates what a throttled write costs. Mend this before judging any change to fairness. With `mayRepeat := o.Write` in `sim/scenario.go`, the cold disk shows F330, and [three more of 113 tests fail](replaced-tests-checked.md): two refuse one bystander each, and one has 91 long waits. None is traced, and they may be only reshuffled draws.
 - **Scenarios pass partly by their draws.** They make the escrow's deposits in no time. When those crossed the network, [six of the first 172 tests](founding.md#the-escrow-in-every-simulated-run) missed their limits. Any change that reshuffles them will meet such failures. Seed 313, outside CI's range, breaks a bystander's wait.
 - **A throttled write holds its connection for 5 to 10 ms**, where it was 1. A pool of 50 fills at 5,000 to 10,000 throttles a second, and a refusal costs 30 to 65 µs more. [The next design](checking-every-throttle.md#what-was-built) is for leaders to log denials by lot ahead of time.
 - In `write-storm`, bystanders' p99 rises 1.8 to 41 times. The target is 1.1.
