@@ -110,6 +110,7 @@ wrong answers don't suffer from that. Latencies do.
 - [changes-in-0.2](changes-in-0.2.md)
 - [causes of refusals, and a status without control](causes-and-probes.md)
 - [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
+- [stages-and-layers](stages-and-layers.md): a stage for the shard's call, and layers for the controller
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side
 
 **Speed and size**
@@ -156,6 +157,7 @@ wrong answers don't suffer from that. Latencies do.
 **Finding bugs**
 
 - [eased-tests](eased-tests.md): the tests that had been eased, and what became of each
+- [replaced-tests-checked](replaced-tests-checked.md): an independent verdict on each test that was replaced or changed after 0.4
 - [tests-that-can-fail](tests-that-can-fail.md): verdicts for scripts, one rig, skips that fail CI, and `go test -short`
 - [open-leads](open-leads.md): suspicions that nobody has settled
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checking-transactions](checking-transactions.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
