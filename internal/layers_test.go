@@ -1,6 +1,7 @@
 package internal
 
 import (
+	"cmp"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -99,20 +100,42 @@ func TestPurePackagesStayPure(t *testing.T) {
 }
 
 // A type with this many methods has more than one job.
+// A function that takes it first counts too, since that is a method in all but name.
 const tooManyMethods = 60
 
+// oversized has the types that were over that limit when such functions began to count. Their numbers may only fall.
+var oversized = map[string]int{
+	"control/controller.Controller": 66,
+	"lab/sim.world":                 71,
+	"node/replica.Leader":           67,
+	"node/replica.Replica":          75,
+	"router/dynamo.call":            76,
+	"router/routing.Router":         60,
+}
+
 func TestNoTypeCollectsEveryFeature(t *testing.T) {
-	methods := map[string]int{}
+	methods, declared := map[string]int{}, map[string]bool{}
 	eachFile(t, func(pkg, _ string, file *ast.File) {
-		for _, decl := range file.Decls {
-			if f, ok := decl.(*ast.FuncDecl); ok && f.Recv != nil {
-				methods[pkg+"."+strings.TrimPrefix(types.ExprString(f.Recv.List[0].Type), "*")]++
+		ast.Inspect(file, func(n ast.Node) bool {
+			switch n := n.(type) {
+			case *ast.TypeSpec:
+				declared[pkg+"."+n.Name.Name] = true
+			case *ast.FuncDecl:
+				if first := cmp.Or(n.Recv, n.Type.Params).List; len(first) > 0 {
+					methods[pkg+"."+strings.TrimPrefix(types.ExprString(first[0].Type), "*")]++
+				}
 			}
-		}
+			return true
+		})
 	})
-	for name, n := range methods {
-		if n >= tooManyMethods {
-			t.Errorf("%s has %d methods: give part of its state a type of its own", name, n)
+	for name := range declared {
+		if n := methods[name]; n > max(tooManyMethods-1, oversized[name]) {
+			t.Errorf("%s has %d methods, and functions that take it first: give part of its state a type of its own", name, n)
+		}
+	}
+	for name, allowed := range oversized {
+		if n := methods[name]; n < allowed {
+			t.Errorf("%s is down to %d: lower its number in oversized, or take it out", name, n)
 		}
 	}
 }
