@@ -27,6 +27,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - A backfill may queue behind a lagging index's changes.
 - A dead router's slow lock, if only eventually consistent reads meet it, may last 4 s.
 - A comparison covers items and global indexes' entries, but not local indexes, expiry entries or request IDs. A write or a move before the first pass can erase a difference. One disputed item stops its table's full scans and backups, and so `backup-all`.
+- After a mistaken `found`, a router that runs on while it is undone can finish the first cluster's upgrade. Only the runbook prevents that, by stopping the routers. Nodes of 0.3 hold no deposit, so such a founding would admit them. `status` says "healthy" while it turns another cluster's nodes away.
 - Deleting a `FAILED` backup in a copy of a cluster deletes the original's.
 - `catalog/ahead.go` learns of each save of the database from a line that bbolt logs. Look at it when etcd is upgraded.
 
@@ -53,7 +54,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 ## Where the plans were wrong or silent
 
 - **Streams** have only their first step: [a deeper tree halves refills](history-on-disk.md), so history needs a tree of its own. The partitions' clocks, commit times and rows are not begun. A decision's reply is made before its entry applies, so it can't simply carry a commit time that applying assigns.
-- The interface that outside rigs follow doesn't yet name the backup status `FAILED`, `found --nodes`, or that a lost catalog of 0.2 or 0.3 needs `trust-disks`. Its "never applies twice, however late it comes" holds for one request's bytes, and not for a retry that is signed over 10 minutes later.
+- The interface that outside rigs follow doesn't yet name the backup status `FAILED`, `found --nodes`, or that a lost catalog needs `trust-disks` in a cluster of 0.2 or 0.3, or with exactly half of its keepers emptied. Its "never applies twice, however late it comes" holds for one request's bytes, and not for a retry that is signed over 10 minutes later.
 - Derived IDs and a table's ID were [not enough for imports](imports.md#what-that-alone-would-have-left), so that package grew.
 - Checking every throttle [starved bystanders in small pools](checking-every-throttle.md#what-it-costs) until the gaps were shortened.
 - A partition's leader compares the digests, and not control, since only it knows which items were written meanwhile. That took 1,100 lines, not 400.
