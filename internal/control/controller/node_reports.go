@@ -176,10 +176,7 @@ func (s *Controller) vouch(now time.Duration, p *partition, asker *wire.Identity
 	desc := p.route.Desc
 	word := collect(desc)
 	word.VouchedTo = asker.Boot
-	witnesses := slices.DeleteFunc(p.newcomers(), func(address string) bool {
-		n := s.nodes.byAddress[address]
-		return n == nil || s.nodes.isLost(n)
-	})
+	witnesses := s.nodes.notLost(p.newcomers())
 	for _, address := range witnesses {
 		if !s.nodes.byAddress[address].up(now) {
 			return address

@@ -98,6 +98,14 @@ func (ns *nodeSet) warm(now time.Duration) bool {
 
 func (ns *nodeSet) isLost(n *node) bool { return slices.Contains(ns.lost, n.identity().GetStore()) }
 
+// notLost returns those of the addresses whose nodes may still have their disks.
+func (ns *nodeSet) notLost(addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		n := ns.byAddress[address]
+		return n == nil || ns.isLost(n)
+	})
+}
+
 // anyDown reports whether a node that holds replicas is down.
 func (ns *nodeSet) anyDown(now time.Duration) bool {
 	for address, n := range ns.byAddress {

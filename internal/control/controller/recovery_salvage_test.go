@@ -68,9 +68,11 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 							t.Fatal(lost, err)
 						}
 					}
-					for _, e := range w.commit() {
-						log := ofOlder
+					for queue := w.commit(); len(queue) > 0; queue = append(queue[1:], w.commit()...) {
+						e, log := queue[0], ofOlder
 						switch {
+						case e.Op.GetDescribe() != nil: // of a newcomer that a refused order had named
+							log = nil
 						case e.Op.GetSalvage() != nil:
 							half := min(e.Op.Hash, 1)
 							orders[half] = append(orders[half], e)
@@ -123,6 +125,71 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 			}
 			if !slices.Equal(slices.Compact(salvaged), []string{want.id.Address}) {
 				t.Errorf("the orders went to %v, want %s", salvaged, want.id.Address)
+			}
+		})
+	}
+}
+
+// H440. A replica is moved off a node that is down, and the other two disks are lost before any report tells of that.
+// Replicas in this world never report unless they lead, as in their first seconds without a leader.
+func TestASalvageFindsTheNewcomerOfAMoveThatEndedUnheard(t *testing.T) {
+	for name, c := range map[string]struct{ moves, splits, controlRestarts bool }{
+		"the order was lost":       {},
+		"the move ended":           {moves: true},
+		"and control restarted":    {moves: true, controlRestarts: true},
+		"and the partition split":  {moves: true, splits: true},
+		"and both of those happen": {moves: true, splits: true, controlRestarts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 6)
+			w.activeTable("pool", 1)
+			g := w.groups[0]
+			holders := w.holders(g)
+			stale := holders[2]
+			newcomer := w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return !slices.Contains(holders, h) })]
+			move := &wire.PartitionMove{Table: "pool", Partition: g.desc.Id, From: stale.id.Address, To: newcomer.id.Address}
+			if err := w.MovePartition(w.clock, move); err != nil {
+				t.Fatal(err)
+			}
+			for _, e := range w.commit() {
+				if c.moves {
+					w.perform(w.host(e.Address), e.Op)
+				}
+				w.Answer(w.clock, e, nil)
+			}
+			if c.splits {
+				w.split(g)
+			}
+			setDown(true, holders[:2]...)
+			if w.forgetful = true; c.controlRestarts {
+				w.failOver()
+			}
+			w.run(2 * silence)
+			w.declareLost(holders[:2]...)
+
+			tell := func(orders *wire.SalvageOrders) []*wire.LostPartition {
+				lost, err := w.Losses.Salvage(w.clock, orders)
+				if err != nil {
+					t.Fatal(err)
+				}
+				return lost.Partitions
+			}
+			tell(&wire.SalvageOrders{Choose: []string{"pool"}})
+			w.round()
+			w.round()
+			tell(&wire.SalvageOrders{Approved: tell(new(wire.SalvageOrders))})
+			var salvaged []string
+			for _, e := range w.commit() {
+				if e.Op.GetSalvage() != nil {
+					salvaged = append(salvaged, e.Address)
+				}
+			}
+			want := stale
+			if c.moves {
+				want = newcomer
+			}
+			if !slices.Equal(salvaged, slices.Repeat([]string{want.id.Address}, len(w.groups))) {
+				t.Errorf("the orders for %d partitions went to %v, want %s", len(w.groups), salvaged, want.id.Address)
 			}
 		})
 	}

@@ -12,7 +12,7 @@ import (
 // A choice is between the two survivors that a partition can have if it was moving when it was lost. The later copy always wins.
 // It may be made again at any time, even by a new control process, since a salvage puts its replica far ahead of any other.
 type choice struct {
-	winner, loser *wire.Member
+	winner, loser *wire.Member // the loser is nil if there proved to be only one
 	loserHolds    *wire.Descriptor // nil if it has no data
 }
 
@@ -30,14 +30,45 @@ func (s *Losses) survivor(p *partition) (_ *wire.Member, settled bool) {
 	case p.chosen != nil && !s.nodes.gone(p.chosen.winner):
 		return p.chosen.winner, true
 	default:
-		return all[0], len(all) == 1
+		return all[0], len(all) == 1 && len(p.invited) == 0
 	}
 }
 
-// chooseSurvivor forgets what has been tried for a lost partition. If it has two survivors, it asks them what they hold.
+// chooseSurvivor forgets what has been tried for a lost partition, and first brings the map up to date.
+// A move may have ended unheard. Its newcomer then has the latest copy, and says so by itself only after some seconds without a leader.
 func (s *Losses) chooseSurvivor(p *partition) {
 	p.chosen, p.unsalvaged = nil, ""
+	witnesses, span, generation := s.nodes.notLost(p.invited), p.span, p.route.Desc.Generation
+	if len(witnesses) == 0 {
+		s.compareSurvivors(p)
+	}
+	op, pending := &wire.AdminOp{Table: p.table.Table.Id, Hash: span.First, Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}}, len(witnesses)
+	for _, address := range witnesses {
+		s.out.send(address, op, func(_ time.Duration, result *wire.AdminResult) {
+			if !succeeded(result) {
+				p.unsalvaged = cmp.Or(result.GetError(), address+" didn't answer")
+				return
+			}
+			if pending--; pending > 0 {
+				return
+			}
+			for _, piece := range p.table.partitions.Overlapping(span) {
+				if piece.span == span && piece.route.Desc.Generation == generation {
+					s.compareSurvivors(piece)
+				} else if s.nodes.beyondRepair(piece.route.Desc) {
+					s.chooseSurvivor(piece)
+				}
+			}
+		})
+	}
+}
+
+// compareSurvivors asks a partition's survivors what they hold, if there are two.
+func (s *Losses) compareSurvivors(p *partition) {
 	all, desc := s.survivors(p), p.route.Desc
+	if len(all) == 1 {
+		p.chosen = &choice{winner: all[0]}
+	}
 	if len(all) < 2 {
 		return
 	}

@@ -32,7 +32,7 @@ type progress struct {
 	listed            bool          // its writes, for a table that is being deleted
 	listingSince      time.Duration // when it was first asked for them
 	unsalvaged        string        // why the last order to salvage it failed
-	chosen            *choice       // if it is lost, and has two survivors
+	chosen            *choice       // if it is lost
 	tries             int
 	notBefore         time.Duration
 }

@@ -154,12 +154,12 @@ func (m *partitionMap) renew(now time.Duration, p *partition, desc *wire.Descrip
 // cut ends p just below a hash, and returns a placeholder for the rest of its span.
 func (m *partitionMap) cut(now time.Duration, p *partition, hash uint64) *partition {
 	rest := &partition{table: p.table, span: keyspace.Range{First: hash, Last: p.span.Last}, route: p.route, ledAt: p.ledAt}
-	rest.settings, rest.leaderHeard = p.settings, p.leaderHeard
+	rest.settings, rest.leaderHeard, rest.invited = p.settings, p.leaderHeard, slices.Clone(p.invited)
 	p.span.Last, p.figures = hash-1, figures{}
 	p.history, rest.history = split.NewHistory(now), split.NewHistory(now)
 	p.table.partitions.Set(rest.span, rest)
 	m.tables.touch(p.table)
-	m.out.put(partitionKey(rest.id()), rest.route.Desc)
+	m.record(rest)
 	m.tellPlacement(p)
 	m.tellPlacement(rest)
 	return rest
@@ -190,6 +190,10 @@ func (m *partitionMap) invite(p *partition, address string) {
 		return
 	}
 	p.invited = append(p.invited, address)
+	m.record(p)
+}
+
+func (m *partitionMap) record(p *partition) {
 	record := p.route.Desc.CloneVT()
 	record.Invited = p.invited
 	m.out.put(partitionKey(p.id()), record)
