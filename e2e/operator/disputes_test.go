@@ -82,6 +82,22 @@ func TestItemsWhoseReplicasDifferAreRefusedUntilACopyIsChosen(t *testing.T) {
 			t.Errorf("%s is no JSON", line)
 		}
 	}
+
+	// H441: with no replica to ask, no command may say that all is well.
+	for _, node := range nodes {
+		check(t, node.Stop())
+	}
+	for _, command := range []string{"compare", "disputes save --to " + file + ".2", "disputes choose --from " + file + " --keep " + nodes[0].Address} {
+		s.wantFailure("was left out", append(strings.Fields(command), "--secrets", s.Secrets(), s.Members(cluster.Control)[0].Address)...)
+	}
+	for _, node := range nodes {
+		check(t, node.Start())
+	}
+	for _, node := range nodes {
+		check(t, node.WaitReady(e2etest.Patiently(t)))
+	}
+	wantMotto("bystander")
+
 	s.wantFailure("had no replica", run("disputes choose --from %s --keep nobody:1", file)...)
 	check(t, lacks(s.run(run("disputes choose --from %s --keep %s", file, nodes[2].Address)...), "2 items now have"))
 	check(t, lacks(s.run(run("disputes choose --from %s --keep %s", file, nodes[0].Address)...), "2 were left as they are"))

@@ -406,6 +406,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D302](d302-history-counts-other-tables-events.md) | one table's history counted other tables' events | fixed |
 | [H360](h360-a-refill-stops-other-repairs.md) | a refill stopped every other repair | fixed |
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
+| [H440](h440-a-salvage-misses-a-moves-newcomer.md) | a salvage took an old copy, and deleted the latest, if a move had ended unheard | fixed |
+| [H441](h441-replicas-that-are-down-agree.md) | `compare` said that replicas agreed while all of them were down | fixed |
 | [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 
 **Tools**

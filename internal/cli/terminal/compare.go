@@ -30,7 +30,7 @@ func (c *Compare) Run(ctx context.Context, cli *kong.Context) error {
 		return err
 	}
 	order := &wire.ComparisonOrder{Tables: c.Table}
-	all, err := c.progress(ctx, nodes, order)
+	all, err := c.progress(ctx, nodes.running, order)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (c *Compare) Run(ctx context.Context, cli *kong.Context) error {
 	}
 	order.Number = all.LatestOrder + 1
 	for told := time.Now(); ; {
-		if all, err = c.progress(ctx, nodes, order); err != nil {
+		if all, err = c.progress(ctx, nodes.running, order); err != nil {
 			return fmt.Errorf("%w. The comparison goes on: \"heatsink status\" shows how many partitions are left", err)
 		} else if all.Pending == 0 {
 			break
@@ -60,6 +60,9 @@ func (c *Compare) Run(ctx context.Context, cli *kong.Context) error {
 	}
 	if len(tables) > 0 {
 		return fmt.Errorf("the replicas of %s differed. Those items are refused until you choose a copy: see \"heatsink disputes --help\"", strings.Join(distinct(tables), ", "))
+	}
+	if err := nodes.checkAllSeen(); err != nil {
+		return err
 	}
 	fmt.Fprintln(cli.Stdout, "The replicas agree.")
 	return nil

@@ -73,16 +73,30 @@ func (d *Direct) survey(ctx context.Context, out io.Writer) (*search, error) {
 	return searchAll(ctx, out, d.Addresses, d.assessor(ctx))
 }
 
-// findNodes returns every node that is running.
-func (d *Direct) findNodes(ctx context.Context, out io.Writer) ([]string, error) {
+// A roster has the addresses of all the cluster's nodes.
+type roster struct{ running, down []string }
+
+func (d *Direct) findNodes(ctx context.Context, out io.Writer) (roster, error) {
 	if err := d.load(); err != nil {
-		return nil, err
+		return roster{}, err
 	}
 	s, err := d.survey(ctx, out)
 	if err != nil {
-		return nil, err
+		return roster{}, err
 	}
-	return s.those(func(a *wire.DiskTrusted) bool { return !a.Elected && !a.AskAgain }), s.checkComplete()
+	notDown := func(address string) bool {
+		return !s.silent(address) || s.anyAnswer(func(a *wire.DiskTrusted) bool { return slices.Contains(a.Controls, address) })
+	}
+	running := s.those(func(a *wire.DiskTrusted) bool { return !a.Elected && !a.AskAgain })
+	return roster{running, slices.DeleteFunc(distinct(s.known), notDown)}, s.checkComplete()
+}
+
+// checkAllSeen comes before any word about the whole cluster. Two nodes can have all that is left of a partition, and the others then know nothing of it.
+func (r roster) checkAllSeen() error {
+	if len(r.down) < 2 {
+		return nil
+	}
+	return fmt.Errorf(`any partition that only %s hold was left out. Bring those nodes back, or "heatsink remove" them, and run this again`, strings.Join(r.down, ", "))
 }
 
 // callEach makes the same call of each node, and returns the answers in their order.

@@ -70,12 +70,9 @@ func (c *SaveDisputes) Run(ctx context.Context, cli *kong.Context) error {
 		return err
 	}
 	out := bufio.NewWriter(file)
-	counts, err := c.write(ctx, nodes, json.NewEncoder(out))
+	counts, err := c.write(ctx, nodes.running, json.NewEncoder(out))
 	if err = errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil || len(counts) == 0 {
 		err = errors.Join(err, os.Remove(c.To))
-	}
-	if err == nil && len(counts) == 0 {
-		fmt.Fprintln(cli.Stdout, "No item is disputed, so no file was written.")
 	}
 	if err != nil {
 		return err
@@ -83,7 +80,10 @@ func (c *SaveDisputes) Run(ctx context.Context, cli *kong.Context) error {
 	for _, table := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(cli.Stdout, "Saved %d items of %s.\n", counts[table], table)
 	}
-	return nil
+	if err = nodes.checkAllSeen(); err == nil && len(counts) == 0 {
+		fmt.Fprintln(cli.Stdout, "No item is disputed, so no file was written.")
+	}
+	return err
 }
 
 // write asks every replica, since any may be behind or about to move. It returns how many items each table has.
@@ -151,13 +151,16 @@ func (c *ChooseCopies) Run(ctx context.Context, cli *kong.Context) error {
 	}
 	ended, others := 0, 0
 	for _, choices := range batches {
-		n, err := c.choose(ctx, nodes, choices)
+		n, err := c.choose(ctx, nodes.running, choices)
 		if ended, others = ended+n, others+len(choices)-n; err != nil {
 			return fmt.Errorf("%w. Run the same command again", err)
 		}
 	}
 	fmt.Fprintf(cli.Stdout, "%d items now have the copy of %s. The file keeps the others.\n", ended, c.Keep)
 	if others > 0 {
+		if err := nodes.checkAllSeen(); err != nil {
+			return err
+		}
 		fmt.Fprintf(cli.Stdout, "%d were left as they are, since the disputes that the file describes had ended already.\n", others)
 	}
 	return nil

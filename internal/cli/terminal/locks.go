@@ -43,7 +43,7 @@ func (c *SettleLocks) Run(ctx context.Context, cli *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	left, err := c.settle(ctx, nodes, orders)
+	left, err := c.settle(ctx, nodes.running, orders)
 	if err != nil {
 		return err
 	}
