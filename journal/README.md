@@ -110,6 +110,7 @@ wrong answers don't suffer from that. Latencies do.
 - [changes-in-0.2](changes-in-0.2.md)
 - [causes of refusals, and a status without control](causes-and-probes.md)
 - [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
+- [stages-and-layers](stages-and-layers.md): a stage for the shard's call, and layers for the controller
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side
 
 **Speed and size**
@@ -146,6 +147,7 @@ wrong answers don't suffer from that. Latencies do.
 - [ring-and-loops-checked](ring-and-loops-checked.md): the ring and the event loops under power cuts, damage and stalls (D81, H40, H41)
 - [global-indexes-checked](global-indexes-checked.md): global indexes through faults, restores and old catalogs, on real processes (D90)
 - [crowds-and-hang-ups-checked](crowds-and-hang-ups-checked.md): combined writes, shared queries and abandoned attempts, under faults on real processes (H50)
+- [founding-and-retries-checked](founding-and-retries-checked.md): `heatsink found`, checked throttles and obstacles, on real processes (H420, H421)
 - [transactions-checked](transactions-checked.md): transactions and logged denials, under faults on real processes (F44, F45)
 - [backups-imports-and-upgrades-checked](backups-imports-and-upgrades-checked.md): rolls from 0.4, restores, failed backups, imports and killed control processes, on real processes (H400, D401, D402)
 - [comparisons-and-salvage-checked](comparisons-and-salvage-checked.md): planted gaps, salvages from two survivors, and refills beside old disks, on real processes (H440, H441)
@@ -156,6 +158,7 @@ wrong answers don't suffer from that. Latencies do.
 **Finding bugs**
 
 - [eased-tests](eased-tests.md): the tests that had been eased, and what became of each
+- [replaced-tests-checked](replaced-tests-checked.md): an independent verdict on each test that was replaced or changed after 0.4
 - [tests-that-can-fail](tests-that-can-fail.md): verdicts for scripts, one rig, skips that fail CI, and `go test -short`
 - [open-leads](open-leads.md): suspicions that nobody has settled
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checking-transactions](checking-transactions.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
