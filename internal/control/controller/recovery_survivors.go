@@ -12,7 +12,7 @@ import (
 // A choice is between the two survivors that a partition can have if it was moving when it was lost. The later copy always wins.
 // It may be made again at any time, even by a new control process, since a salvage puts its replica far ahead of any other.
 type choice struct {
-	winner, loser *wire.Member // the loser is nil if there proved to be only one
+	winner, loser *wire.Member     // the loser is nil if there proved to be only one
 	loserHolds    *wire.Descriptor // nil if it has no data
 }
 
