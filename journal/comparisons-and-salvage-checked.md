@@ -36,7 +36,7 @@ To plant a gap, we put back a stopped node's earlier items, with their entries f
 ## Repairs
 
 Seven nodes held 150 partitions and their index, with snapshots limited to 1 MiB/s, under counters, transactions, splits, merges and comparisons. For 100 s, one node after another returned empty while a second crashed. Then the first got its old disk back, or all nodes rebooted.
-Control ordered 701 refills to other nodes. The cluster was healthy again each time with no command. All 15,664 increments were there once, and no stretch differed. Reading `replaceLearner`, `raftSteps` and `Member.refills` found nothing.
+Control ordered 701 refills to other nodes. In a second run of 60 s, the second node stayed down past its grace, and the outcome was the same. The cluster was healthy again each time with no command. All 15,664 increments of the first run were there once, and no stretch differed. Reading `replaceLearner`, `raftSteps` and `Member.refills` found nothing.
 
 ## Not tried
 
