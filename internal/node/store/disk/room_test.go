@@ -448,6 +448,10 @@ func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T
 			}
 			e.check(e.db.Flush()) // it begins another log
 			chance(e)
+			await(t, "room for votes in the ring", func() bool { // which the keeper makes in the background
+				size, _ := e.Ring()
+				return size >= e.room.memTable
+			})
 			fs.taken.Store(true)
 			defer fs.taken.Store(false)
 			finish(t, fs.smallFS, "voting", func() {
