@@ -79,6 +79,9 @@ func (n *node) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
 	}
 	if more := op.GetKeepDeposits(); more != nil {
 		n.tasks.Go(func() { done(n.keepDeposits(more)) })
+		if n.allNodes.latest.Load() == nil { // the cluster has just been founded, so control now has a list of nodes to give
+			wait.Wake(n.reportNow)
+		}
 		return
 	}
 	w := n.workerOf(op.Table)
