@@ -72,3 +72,7 @@ So any fix must take from the other side's service beforehand. It can divide the
 ## What a tester tried
 
 After reserves came to go by what is being minted, a tester cut off, paused or killed three of six nodes on real processes, with budgets of 10 to 100. No table passed 100.8% of its budget. How much the survivors served was not measured.
+
+## A seed that shows it
+
+After the changes to founding and to inquiries had reshuffled the seeds, 9000000046 met what is left. Three narrow pieces of one table kept their majorities while under 5% of its hashes had a leader, and their probes were refused as `table-budget` for 5 s. It is marked in `knownSeeds`, and its other checks still count.
