@@ -61,3 +61,23 @@ None was traced. The check changes the random draws too, so they may be older, r
 ## Not read closely
 
 The importer's unit tests were rewritten on a new fake, and the scripts were moved onto one rig. We compared names and arguments, and read some of the scripts' later changes, but not every line. We read only part of the new tests of `found` and of restored tables, and not the replacement for D104.
+
+## The last fixes, and their tests
+
+A model that wrote none of these read them for lost data, wrong answers, deadlocks, races, endless waits and trouble beside 0.4. It found one gap, in `settle-locks`.
+
+| change | how it was checked | verdict |
+|---|---|---|
+| H400 | read | No fault found. The hook takes only the mark's lock, whose holders never wait for etcd's database. The longer mark needs at most about 160 of its 202 bytes. A save before `StartEtcd` returns isn't noted, which at worst leaves a witness. |
+| H420 | read | No fault found. Only catching up sets `FirstVersion`, and that also makes the catalog founded. |
+| H421 | real processes | A cluster of 0.4 was killed, and a new, empty control process met three new, empty nodes for 12 s. The old processes then came back: the level was 4, all 50 items were there, and a table could be made. Built without the new condition, it took level 5, and a node of 0.4 exited. |
+| H440 | read | No fault found. Each further round of questions needs a changed map, and a newcomer that doesn't answer is named as the obstacle. |
+| H441 | real processes, for `compare` | With all three nodes killed, `compare` fails. **`settle-locks` has the same gap still:** it names the silent nodes, says "0 items wait for --commit or --abort", and exits with 0. It changes nothing by that. |
+| a node's report after its first deposit | read | No fault found. Deposits come by a call of their own, one at a time, and not in a report's answer. No test came with it, and it shortens the time without a list of nodes but doesn't end it. |
+
+| changed test | verdict |
+|---|---|
+| `TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone` | **Weaker.** The room had to be there at once, and may now take 3 minutes. So nothing in it covers a disk that loses its last byte before the keeper has run, which a real node can meet too. It passed 5 runs of 5. With a keeper that makes no room ahead it had not ended after 70 s, so it still depends on that room. |
+| seed 9000000046, marked for H14 | **Weaker, by one promise in one seed.** The mark applies only if the partition has a leader and under 5% of the hashes have one, which is H14. The seed was run: it breaks that promise and no other. Whether it was only reshuffled into that state was not traced. |
+| `TestAClusterWithNoLevelTakesTheNewestThatAllSupport`, `TestAStoppedClusterBelowTheOldestLevelTakesTheNewest` | As strict. Each gains a keyring, as a founded catalog has, and asserts the same. The empty catalog has a new test, which demands the opposite. |
+| `TestTheFresherOfTwoSurvivorsIsSalvaged` | As strict. It answers one more question, and demands the same orders. |
