@@ -29,11 +29,13 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - A comparison covers items and global indexes' entries, but not local indexes, expiry entries or request IDs. A write or a move before the first pass can erase a difference. One disputed item stops its table's full scans and backups, and so `backup-all`.
 - After a mistaken `found`, a router that runs on while it is undone can finish the first cluster's upgrade. Only the runbook prevents that, by stopping the routers. Nodes of 0.3 hold no deposit, so such a founding would admit them. `status` says "healthy" while it turns another cluster's nodes away.
 - A salvage voids a dispute that its survivor has logged but not applied. It takes two lost disks within milliseconds of that entry.
+- A disk that fills completely before the ring's keeper has made room for votes is no longer tested. That window was closed at once with Pebble's log.
 - Deleting a `FAILED` backup in a copy of a cluster deletes the original's.
 - `catalog/ahead.go` learns of each save of the database from a line that bbolt logs. Look at it when etcd is upgraded.
 
 ## Seen once or twice
 
+- With every node down, `settle-locks` names them, says that 0 items wait, and exits 0. `roster.checkAllSeen` would mend that, as it did [H441](bugs/README.md), but the command is meant to be run just after nodes are lost.
 - Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
 - On full cores, transactions were `unreachable`, and one unknown, with no fault. The outside checker's `op-flicker` broke P33 once there.
 - A batch of 90 KB items with a local index, under announced keys, was refused as a hot key for 60 s.
@@ -45,7 +47,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 ## Not tried
 
 - The whole outside check (`e2e/promises/all`), the planted bugs and `.ci/explore` have not been run since 0.4.
-- The fixes of H400, H420, H421, H440 and H441 were written by those who found them, and nobody has tried to break them on real processes. Comparisons and shared refills have not met cuts, full disks or lost unsynced writes there.
+- The fixes of H400, H420, H421, H440 and H441 were written by those who found them, and a second reader ran only those of H421 and H441 on real processes. Comparisons and shared refills have not met cuts, full disks or lost unsynced writes there.
 - Eight pinned seeds were reshuffled by the escrow. They pass, but may no longer show the cases that they were kept for.
 - Nothing on real processes has waited out the 10, 25 or 41 minutes on which imports and restores rely.
 - The comparison of replicas at 600 nodes, and a refill's real speed when it is shared among a zone.
