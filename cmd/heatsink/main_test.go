@@ -241,7 +241,8 @@ func TestBenchmarkOnAClusterOfItsOwn(t *testing.T) {
 		"read_calm_p99_ms read_surge_p99_ms read_ratio read_ratio_worst read_ratio_first_2s " +
 		"write_calm_p99_ms write_surge_p99_ms write_ratio write_ratio_worst write_ratio_first_2s " +
 		"burst_ratio steady_ratio quiet_ratio ratio ratio_low ratio_high ratio_first_2s ratio_no_surge surge_p50_ms " +
-		"longest_wait_ms quiet_longest_wait_ms hot_longest_answer_ms hot_served_pct hot_fairness partitions last_split_s cores budget_pct lag_p99_ms wrong undecided missed"
+		"longest_wait_ms quiet_longest_wait_ms hot_longest_answer_ms throttle_p50_ms throttle_p99_ms hot_failed " +
+		"hot_served_pct hot_fairness partitions last_split_s cores budget_pct lag_p99_ms wrong undecided missed"
 	lastLine := out[strings.LastIndex(out, "\ntournament "):]
 	if !slices.EqualFunc(strings.Fields(lastLine), strings.Fields(names), func(got, name string) bool { return strings.Split(got, "=")[0] == name }) {
 		t.Errorf("the last line is %s", lastLine)

@@ -177,13 +177,12 @@ func checkHotAnswers(r *report.Report, target string, attempts samples) {
 // describeThrottles shows what hot keys' throttled writes cost their clients' pools, and counts the attempts that got a 500 or a 503 instead.
 func describeThrottles(r *report.Report, attempts samples) {
 	throttled := attempts.where(func(s *load.Sample) bool { return isWrite(s) && s.Outcome.OverLimit() })
-	if len(throttled) == 0 {
-		return
-	}
 	median, p99 := throttled.quantile(0.5, isAny, (*load.Sample).Held), throttled.quantile(0.99, isAny, (*load.Sample).Held)
 	failed := attempts.count(func(s *load.Sample) bool { return !isDone(s) && !s.Outcome.OverLimit() })
-	r.Describe("%v of the hot keys' writes were throttled. Each held its connection for %v ms at the median, and %v ms at p99. %v of their attempts were neither served nor throttled.",
-		len(throttled), median, p99, failed)
+	if len(throttled) > 0 {
+		r.Describe("%v of the hot keys' writes were throttled. Each held its connection for %v ms at the median, and %v ms at p99. %v of their attempts were neither served nor throttled.",
+			len(throttled), median, p99, failed)
+	}
 	r.Figure("throttle_p50_ms", median)
 	r.Figure("throttle_p99_ms", p99)
 	r.Figure("hot_failed", failed)
