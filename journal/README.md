@@ -110,6 +110,7 @@ wrong answers don't suffer from that. Latencies do.
 - [changes-in-0.2](changes-in-0.2.md)
 - [causes of refusals, and a status without control](causes-and-probes.md)
 - [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
+- [costs-of-ending-the-wrong-answers](costs-of-ending-the-wrong-answers.md): a tournament on 0.4, and after the fixes that followed it
 - [stages-and-layers](stages-and-layers.md): a stage for the shard's call, and layers for the controller
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side
 
