@@ -38,7 +38,7 @@ The known issue said to reboot such a machine before Heatsink runs on it. But a 
 
 DynamoDB's reference says of `ClientRequestToken` that it is valid for 10 minutes, and that a later request with it is a new one. It has no protection for single writes.
 
-The issue named an attempt that is both signed late and delayed. The delay isn't needed: a retry that is signed an hour late applies at once, as the new test shows. A stock SDK sends one if its process is frozen between two attempts.
+The known issue named an attempt that is both signed late and delayed. The delay isn't needed: a retry that is signed an hour late applies at once, as the new test shows. A stock SDK sends one if its process is frozen between two attempts.
 
 | tried | why it doesn't end it |
 |---|---|
