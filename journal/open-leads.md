@@ -35,6 +35,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Seen once or twice
 
+- The outside check ran once at `704cf05f`, for 121 of its 122 scenarios. No promise about data broke. Nine about service did: P20, P30, P31, P33, P36, P80, P90 and P120 in ways that fit known issues, and P42 by one read that took 1.54 s as a node's link turned slow, which resembles F109. P33 broke 1,986 times in 252,588, and has not been compared with 0.4's count.
 - With every node down, `settle-locks` names them, says that 0 items wait, and exits 0. `roster.checkAllSeen` would mend that, as it did [H441](bugs/README.md), but the command is meant to be run just after nodes are lost.
 - Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
 - On full cores, transactions were `unreachable`, and one unknown, with no fault. The outside checker's `op-flicker` broke P33 once there.
@@ -46,7 +47,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Not tried
 
-- The whole outside check (`e2e/promises/all`), the planted bugs and `.ci/explore` have not been run since 0.4.
+- The planted bugs and `.ci/explore` have not been run since 0.4. Nor has the outside check's scenario `zones`, to its end.
 - The fixes of H400, H420, H421, H440 and H441 were written by those who found them, and a second reader ran only those of H421 and H441 on real processes. Comparisons and shared refills have not met cuts, full disks or lost unsynced writes there.
 - Eight pinned seeds were reshuffled by the escrow. They pass, but may no longer show the cases that they were kept for.
 - Nothing on real processes has waited out the 10, 25 or 41 minutes on which imports and restores rely.
