@@ -21,7 +21,11 @@ const (
 	within       = "one-partition"
 	across       = "two-partitions"
 	entering     = "entries"
+	playing      = "players"
 )
+
+// partnersSlowdown is the target for the plain requests of players who are paying into a hot item.
+const partnersSlowdown = 2
 
 // slowdowns are the targets for a transaction of two small items: its median, as a multiple of an update's.
 var slowdowns = map[string]float64{within: 1.2, across: 2.5}
@@ -35,6 +39,8 @@ type Transactions struct {
 	Items      int     `group:"The traffic" help:"The items in each of those transactions." default:"2"`
 	Size       int     `group:"The traffic" help:"The bytes that they store in each item, besides its gold." default:"0"`
 	Entries    float64 `group:"The traffic" help:"Transactions a second, in the surge, in each of which another player pays into the same prize pool."`
+	Entrants   int     `group:"The traffic" help:"So many players make those entries, in turn (default: each enters once)." placeholder:"N"`
+	OwnRate    float64 `group:"The traffic" help:"Strong reads and updates of those players' own items a second, throughout."`
 	BesideRate float64 `group:"The traffic" help:"Requests a second to other keys of the pool's partition, throughout." default:"100"`
 	OtherRate  float64 `group:"The traffic" help:"Requests a second to the whole table, throughout." default:"2000"`
 
@@ -46,6 +52,7 @@ type Transactions struct {
 var transactionPresets = presets{
 	{"latency", "--transfers=50 --calm=1s --surge=10s --baseline-every=0", "Transactions of two items, in one partition and in two, are timed beside plain updates."},
 	{"prize-pool", "--entries=2500 --surge=2s --combine=on --game-servers=50", "5,000 players enter in 2 s, and each pays into one pool."},
+	{"hot-pool", "--entries=2500 --entrants=250 --own-rate=500 --surge=4s", "250 players keep trying to pay into a pool that is ten times over its ceiling, while they read and write their own items."},
 	{"100-items", "--items=100 --transfers=5 --ceiling=10000", "With latency: as many items as a transaction can have."},
 	{"4-mb", "--items=10 --size=400000 --transfers=1 --ceiling=100000 --room=4", "With latency: as many bytes."},
 	sdkPreset,
@@ -68,6 +75,7 @@ func (b *Transactions) check() error {
 		need(3*b.Transfers+b.Entries <= generatorRate && b.Machines == 1, "one generator must send all transactions: at most 40,000 a second, from one machine"),
 		need(b.Runs > 0 && min(b.Room, b.BesideRate, b.OtherRate) > 0, "counts and rates must be positive"),
 		need(b.WarmUp >= 0 && b.Calm > 0 && b.Surge > 0, "--calm and --surge must be positive"),
+		need(b.Entrants >= 0 && b.OwnRate >= 0 && (b.OwnRate == 0 || b.Entries > 0), "--entrants and --own-rate can't be negative, and --own-rate needs --entries"),
 		need(2 <= b.Items && b.Items <= 100, "--items must be from 2 to 100"),
 		need(0 <= b.Size && b.Size <= 400_000 && b.Items*b.Size <= 4_000_000, "--size can be at most 400,000, and 4,000,000 for all of a transaction's items"),
 	)
@@ -86,7 +94,7 @@ func (b *Transactions) play(ctx context.Context, r *rig) error {
 }
 
 func (b *Transactions) prepare(ctx context.Context, r *rig, t *trial) error {
-	quiet, trade, entry := b.BesideRate+b.OtherRate, load.Transfers{Each: b.Items - 1, Bytes: b.Size}, load.Transfers{Each: 1}
+	quiet, trade, entry := b.BesideRate+b.OtherRate+b.OwnRate, load.Transfers{Each: b.Items - 1, Bytes: b.Size}, load.Transfers{Each: 1}
 	written := b.Transfers*float64(1+2*trade.Units()) + b.Entries*float64(entry.Units()) + (1-quietReads)*quiet
 	t.addTable(client.Table{
 		Name: r.tableName("gold"), ReadBudget: int(b.Room*quietReads*quiet) + 1, WriteBudget: int(b.Room*written) + 1, CombineWrites: b.Combine == "on",
@@ -95,12 +103,13 @@ func (b *Transactions) prepare(ctx context.Context, r *rig, t *trial) error {
 		table.Fixed, table.Partitions = true, max(b.Nodes, 2*(table.ReadBudget+table.WriteBudget)/b.Ceiling)
 	}
 	pool, err := amongQuietKeys(ctx, r, t, 1, b.BesideRate, b.OtherRate)
-	if err != nil || t.Baseline {
+	if err != nil {
 		return err
 	}
 	add := func(s load.Stream, rate float64) {
-		s.Sizes, s.Rate = []int{1}, b.step(rate)
-		t.addStream(s)
+		if s.Sizes, s.Rate = []int{1}, b.step(rate); !t.Baseline {
+			t.addStream(s)
+		}
 	}
 	finder := keyFinder{rig: r, trial: t, next: load.MaxKey / 2}
 	accounts := func(n int, in func(partition int) bool) []uint32 {
@@ -109,8 +118,11 @@ func (b *Transactions) prepare(ctx context.Context, r *rig, t *trial) error {
 		return keys
 	}
 	if b.Entries > 0 {
-		entry.Payers, entry.Payees = accounts(int(1.1*b.Entries*b.Surge.Seconds())+1, func(int) bool { return true }), pool
+		entry.Payers, entry.Payees = accounts(cmp.Or(b.Entrants, int(1.1*b.Entries*b.Surge.Seconds())+1), func(int) bool { return true }), pool
 		add(load.Stream{Name: entering, Rest: load.Transfer, Transfers: entry}, b.Entries)
+	}
+	if b.OwnRate > 0 {
+		t.addStream(load.Stream{Name: playing, Protected: true, Keys: entry.Payers, Sizes: []int{quietSize}, Reads: quietReads, Rest: load.Touch, Rate: load.Level(b.OwnRate)})
 	}
 	if b.Transfers > 0 {
 		const turns = 23 // before an account is used again, so that transactions seldom meet
@@ -158,11 +170,27 @@ func (b *Transactions) judge(r *report.Report, trials []*trial) {
 		judgeCrowd(r, runs, entering, b.surge())
 		judgeQuietKeys(r, trials, &b.Phases, crowdSlowdown)
 	}
+	if b.OwnRate > 0 {
+		r.Describe("Those players also read and update their own items, %v times a second in all.", b.OwnRate)
+		b.judgePlayers(r, trials)
+	}
 	if b.Transfers > 0 {
 		r.Describe("For %v, it takes %v a second of each: updates, and transactions of %v items of %v bytes, in one partition and in two.", b.Surge, b.Transfers, b.Items, b.Size)
 		b.judgeLatency(r, runs)
 	}
 	checkBudget(r, trials)
+}
+
+func (b *Transactions) judgePlayers(r *report.Report, trials []*trial) {
+	reads, writes, both := compareKinds("players'", func(name string, pick func(samples) samples) comparison {
+		return compare(name, trials, func(t *trial) (samples, window, window) { return pick(t.of(playing)), b.calm(), b.surge() })
+	})
+	comparisonTable(r, "The players' own items", "calm", "surge", both, reads, writes)
+	stageTable(r, "calm", "surge", reads, writes)
+	r.Figure("players_refused", checkServed(r, "No player's own request is refused", both.measured()))
+	both.checkSlowdown(r, partnersSlowdown)
+	both.whole.headlineInterval(r, "players", partnersSlowdown)
+	r.Figure("players_ratio", both.whole.ratio)
 }
 
 func (b *Transactions) judgeLatency(r *report.Report, runs []*trial) {
