@@ -58,6 +58,7 @@ func (r *router) pause() (resume func()) {
 func newRouter(w *world, index int) *router {
 	r := &router{host: newHost(fmt.Sprint("r", index), w.RouterLink), w: w, shedder: heat.NewShedder(w.rng.Float64), tables: map[*table]*routing.Table{}}
 	r.core = routing.New(r, r.shedder, rand.New(rand.NewPCG(w.id(), 0)))
+	r.core.Transactions.Gate = w.level
 	w.every(func() time.Duration { return reportEvery }, func() bool { r.report(); return !r.dead })
 	return r
 }

@@ -60,6 +60,8 @@ type leadership struct {
 	settler settler
 	cutter  cutter
 
+	reservations reservations
+
 	feeding feeding // if the table has global indexes
 	entries entries // if it is one
 

@@ -169,6 +169,8 @@ func (s *server) check(g *group, c *call) {
 	switch {
 	case c.req.Kind == wire.Request_PROBE:
 		s.probeForID(g, c)
+	case c.req.Step.Is(wire.Step_RESERVE) && emptiesCeiling(c.req, g.replica.State().Settings.Ceiling): // its prepares could outlast a reservation
+		g.lead.reservations.keep(s, c)
 	// A write in doubt must learn its result even if its key is being refused. So must one whose first attempt would have emptied the ceiling.
 	case c.req.Kind == wire.Request_WRITE && (c.req.Retry || emptiesCeiling(c.req, g.replica.State().Settings.Ceiling)):
 		s.recall(g, c)
@@ -200,7 +202,14 @@ func (s *server) admit(g *group, c *call) {
 	c.admitter = g.table.admission
 	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c)
 	g.lead.writes.crowds.price(c)
+	if g.lead.reservations.claim(s.now, c) {
+		s.decided(c, admission.Decision{Verdict: admission.Admitted})
+		return
+	}
 	d := c.admitter.Admit(s.now, &c.ticket, asCharged(c.req))
+	if d.Verdict == admission.Waiting || d.Verdict == admission.Refused {
+		sparePartners(s, g, c)
+	}
 	if !c.combines { // or else its entry will count
 		c.paced = c.ticket.Units
 		s.sharing.offered(g, c.req, float64(c.paced))
@@ -213,6 +222,8 @@ func (s *server) carryOut(g *group, c *call) {
 	switch {
 	case c.req.Step.Finishes():
 		finish(s, g, c)
+	case c.req.Step.Is(wire.Step_RESERVE):
+		g.lead.reservations.keep(s, c)
 	case c.req.Step.Is(wire.Step_STAMP):
 		g.lead.confirm(c)
 	case c.req.Bar != 0:
@@ -257,7 +268,7 @@ func (s *server) refuseForRoom(g *group, c *call) {
 // One that returns its item makes it only once its request ID is forgotten, but clients are promised that deletes go on.
 // One that turns out to delete nothing may yet be refused (partition.Basis.DisksFull).
 func hasRoom(r *replica.Leader, req *wire.Request) bool {
-	if r.HasRoom(wire.Fullness_FULL) {
+	if r.HasRoom(wire.Fullness_FULL) || req.Step.Is(wire.Step_RESERVE) { // which may be for a delete
 		return true
 	}
 	var write wire.Write

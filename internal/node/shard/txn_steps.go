@@ -67,7 +67,7 @@ func redirectsStep(s *server, g *group, c *call) bool {
 // emptiesCeiling reports whether the request writes for a transaction that costs more than a ceiling saves up.
 func emptiesCeiling(req *wire.Request, ceiling uint64) bool {
 	step := req.Step
-	writes := (step.Is(wire.Step_PREPARE) || step.Is(wire.Step_DECIDE)) && !step.Reads
+	writes := (step.Is(wire.Step_PREPARE) || step.Is(wire.Step_DECIDE) || step.Is(wire.Step_RESERVE)) && !step.Reads
 	return writes && uint64(max(req.Units, step.TablePrice, step.WholePrice)) > ceiling/2
 }
 
@@ -141,8 +141,12 @@ func asCharged(req *wire.Request) *wire.Request {
 
 // sendBack ends a step of which nothing has been logged, so that its router can try in another way.
 func sendBack(s *server, g *group, c *call, why wire.StepResult_Status) {
+	s.reply(c, sentBack(g, c, why), 0)
+}
+
+func sentBack(g *group, c *call, why wire.StepResult_Status) *wire.Reply {
 	result := &wire.StepResult{Status: why, Combines: combines(g, c), Cuts: wire.Cuts(g.replica.State().Cuts).Numbers()}
-	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: encodeResult(result)}, 0)
+	return &wire.Reply{Status: wire.Reply_DONE, Body: encodeResult(result)}
 }
 
 func encodeResult(result *wire.StepResult) []byte {

@@ -111,6 +111,9 @@ func (p *part) party() *wire.Party {
 func (a *attempt) prepare() {
 	var wave []*part
 	switch {
+	case len(a.hot) > 0 && a.mustReserve(a.hot[0]), len(a.hot) == 0 && len(a.cold) > 0 && a.mustReserve(a.cold[0]):
+		a.reserve()
+		return
 	case len(a.hot) > 0:
 		wave, a.hot = a.hot[:1], a.hot[1:]
 	case slices.ContainsFunc(a.cold, a.short):
@@ -225,7 +228,7 @@ func (a *attempt) decide() {
 	}
 	step := a.step(role, a.inTurn(a.deciders))
 	step.Insists = !a.writes || slices.ContainsFunc(a.deciders, func(p *part) bool { return p.sentBack })
-	if a.writes {
+	if a.useReservation(step); a.writes {
 		a.addReasons(step)
 	}
 	for _, p := range a.deciders[1:] {

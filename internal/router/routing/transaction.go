@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
+	"heatsink/internal/sys/level"
 )
 
 // A Coordinator takes transactions through their steps. Nothing that it holds is needed to finish one: see journal/transactions.md.
@@ -15,11 +16,14 @@ import (
 //	transaction.go   a client's call, from its arrival to its answer
 //	attempt.go       one run of two-phase commit
 //	anchor.go        which item decides it
+//	reservation.go   a hot anchor's admission, which comes before any lock
 //	token.go         whether another has used its token
 //	cancellation.go  the reasons, if it doesn't commit
 //	release.go       its end, after the client has been answered
 //	snapshot.go      reads, which first try without locks
 type Coordinator struct {
+	Gate *level.Gate // the router's
+
 	r       *Router
 	ended   []endedStep // whose transactions go on when the present event ends
 	crowds  crowds
@@ -46,6 +50,8 @@ type transaction struct {
 	claim    claim
 	mayQuote bool // it has yet to ask for its items' true prices
 	tooLarge bool // for one step to hold a partition's items
+
+	reservation reservation
 
 	digest, otherDigest uint64       // see wire.Step
 	reasons             wire.Reasons // once it is known to have been cancelled

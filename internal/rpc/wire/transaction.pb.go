@@ -84,6 +84,8 @@ const (
 	Step_REVIEW  Step_Role = 2  // in place of a DECIDE, if the transaction only reads
 	Step_RECALL  Step_Role = 60 // only asks for the item's record, once it has no lock. The answer is VOID if there is none
 	Step_QUOTE   Step_Role = 61 // only asks what the write would cost now, or the read. It pays the ceiling one unit
+	// Of a WRITE that has no body or ID:
+	Step_RESERVE Step_Role = 105 // has the DECIDE or the REVIEW admitted before the other items are locked. Its reply has no body
 	// Of a WRITE that has no body, ID or price:
 	Step_COMMIT Step_Role = 3 // gives the attempt's lock its effect, and removes it
 	Step_ABORT  Step_Role = 4 // removes it, and changes no item
@@ -98,17 +100,18 @@ const (
 // Enum value maps for Step_Role.
 var (
 	Step_Role_name = map[int32]string{
-		0:  "PREPARE",
-		1:  "DECIDE",
-		2:  "REVIEW",
-		60: "RECALL",
-		61: "QUOTE",
-		3:  "COMMIT",
-		4:  "ABORT",
-		5:  "FORGET",
-		6:  "READ",
-		7:  "STAMP",
-		8:  "PAY",
+		0:   "PREPARE",
+		1:   "DECIDE",
+		2:   "REVIEW",
+		60:  "RECALL",
+		61:  "QUOTE",
+		105: "RESERVE",
+		3:   "COMMIT",
+		4:   "ABORT",
+		5:   "FORGET",
+		6:   "READ",
+		7:   "STAMP",
+		8:   "PAY",
 	}
 	Step_Role_value = map[string]int32{
 		"PREPARE": 0,
@@ -116,6 +119,7 @@ var (
 		"REVIEW":  2,
 		"RECALL":  60,
 		"QUOTE":   61,
+		"RESERVE": 105,
 		"COMMIT":  3,
 		"ABORT":   4,
 		"FORGET":  5,
@@ -299,11 +303,13 @@ type Step struct {
 	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
 	Follows bool `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Its table is short of tokens, and has admitted another item of its transaction. To refuse this one would waste that.
-	Begun      bool   `protobuf:"varint,500,opt,name=begun,proto3" json:"begun,omitempty"`
-	TablePrice uint32 `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"`  // the least that the transaction has yet to pay this table, if it has several items there
-	WholePrice uint32 `protobuf:"varint,603,opt,name=whole_price,json=wholePrice,proto3" json:"whole_price,omitempty"` // of a PREPARE: the least that all the transaction's items cost
-	Unquoted   uint32 `protobuf:"varint,604,opt,name=unquoted,proto3" json:"unquoted,omitempty"`                       // how many items the transaction has, if its router would ask for quotes. One that proves dear is then refused with pay_first
-	Refunds    bool   `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                          // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
+	Begun        bool   `protobuf:"varint,500,opt,name=begun,proto3" json:"begun,omitempty"`
+	TablePrice   uint32 `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"`        // the least that the transaction has yet to pay this table, if it has several items there
+	Reservation  uint64 `protobuf:"fixed64,105,opt,name=reservation,proto3" json:"reservation,omitempty"`                      // of a RESERVE, and of the step that it is for: a random number
+	WouldReserve bool   `protobuf:"varint,106,opt,name=would_reserve,json=wouldReserve,proto3" json:"would_reserve,omitempty"` // of a DECIDE or a REVIEW: items that it has locked would wait with it, so a crowded item is to answer CROWDED sooner than wait or refuse
+	WholePrice   uint32 `protobuf:"varint,603,opt,name=whole_price,json=wholePrice,proto3" json:"whole_price,omitempty"`       // of a PREPARE or a RESERVE: the least that all the transaction's items cost
+	Unquoted     uint32 `protobuf:"varint,604,opt,name=unquoted,proto3" json:"unquoted,omitempty"`                             // how many items the transaction has, if its router would ask for quotes. One that proves dear is then refused with pay_first
+	Refunds      bool   `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                                // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
 	// Of a DECIDE: the Reasons of the prepared items, and zeros for the rest. If any item fails, the step is the transaction's cancellation.
 	// Of an ABORT: those for which the attempt has cancelled it. They go on record.
 	Reasons       []byte       `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"`
@@ -423,6 +429,20 @@ func (x *Step) GetTablePrice() uint32 {
 		return x.TablePrice
 	}
 	return 0
+}
+
+func (x *Step) GetReservation() uint64 {
+	if x != nil {
+		return x.Reservation
+	}
+	return 0
+}
+
+func (x *Step) GetWouldReserve() bool {
+	if x != nil {
+		return x.WouldReserve
+	}
+	return false
 }
 
 func (x *Step) GetWholePrice() uint32 {
@@ -1110,7 +1130,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\xf0\a\n" +
+	"\bTOO_LATE\x10\x03\"\xc4\b\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -1125,6 +1145,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05begun\x18\xf4\x03 \x01(\bR\x05begun\x12\x1f\n" +
 	"\vtable_price\x18\r \x01(\rR\n" +
 	"tablePrice\x12 \n" +
+	"\vreservation\x18i \x01(\x06R\vreservation\x12#\n" +
+	"\rwould_reserve\x18j \x01(\bR\fwouldReserve\x12 \n" +
 	"\vwhole_price\x18\xdb\x04 \x01(\rR\n" +
 	"wholePrice\x12\x1b\n" +
 	"\bunquoted\x18\xdc\x04 \x01(\rR\bunquoted\x12\x18\n" +
@@ -1145,7 +1167,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x06 \x01(\x02R\x04shed\x12\x18\n" +
-	"\afollows\x18\a \x01(\bR\afollows\"\x83\x01\n" +
+	"\afollows\x18\a \x01(\bR\afollows\"\x90\x01\n" +
 	"\x04Role\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
@@ -1154,7 +1176,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06REVIEW\x10\x02\x12\n" +
 	"\n" +
 	"\x06RECALL\x10<\x12\t\n" +
-	"\x05QUOTE\x10=\x12\n" +
+	"\x05QUOTE\x10=\x12\v\n" +
+	"\aRESERVE\x10i\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x03\x12\t\n" +
 	"\x05ABORT\x10\x04\x12\n" +

@@ -117,6 +117,8 @@ func (m *Step) CloneVT() *Step {
 	r.Follows = m.Follows
 	r.Begun = m.Begun
 	r.TablePrice = m.TablePrice
+	r.Reservation = m.Reservation
+	r.WouldReserve = m.WouldReserve
 	r.WholePrice = m.WholePrice
 	r.Unquoted = m.Unquoted
 	r.Refunds = m.Refunds
@@ -506,6 +508,12 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.PlainDigest != that.PlainDigest {
+		return false
+	}
+	if this.Reservation != that.Reservation {
+		return false
+	}
+	if this.WouldReserve != that.WouldReserve {
 		return false
 	}
 	if this.Begun != that.Begun {
@@ -1050,6 +1058,26 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.WouldReserve {
+		i--
+		if m.WouldReserve {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Reservation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reservation))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.PlainDigest {
 		i--
@@ -1730,6 +1758,12 @@ func (m *Step) SizeVT() (n int) {
 		n += 2
 	}
 	if m.PlainDigest {
+		n += 3
+	}
+	if m.Reservation != 0 {
+		n += 10
+	}
+	if m.WouldReserve {
 		n += 3
 	}
 	if m.Begun {
@@ -2735,6 +2769,36 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PlainDigest = bool(v != 0)
+		case 105:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reservation", wireType)
+			}
+			m.Reservation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reservation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 106:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WouldReserve", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WouldReserve = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
@@ -4731,6 +4795,36 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PlainDigest = bool(v != 0)
+		case 105:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reservation", wireType)
+			}
+			m.Reservation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reservation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 106:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WouldReserve", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WouldReserve = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)

@@ -38,6 +38,7 @@ const (
 	FiledCounts   Level = 5 // a denial stops an SDK's lower counts at any date, after a change of leaders too
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
 	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
+	Reservations  Level = 5 // a transaction's hot item is admitted before its other items are locked
 
 	latest Level = 5
 )
@@ -59,6 +60,9 @@ var introduced = map[Level][]string{
 		"ClusterStatus.uncompared_partitions", "ClusterStatus.disputed_partitions", "ClusterStatus.disputed_tables",
 
 		"Minute.omitted_by_table",
+
+		// Transactions on a hot item.
+		"Step.RESERVE", "Step.reservation", "Step.would_reserve",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
