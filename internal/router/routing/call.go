@@ -184,6 +184,7 @@ func (r *Router) conclude(c *call, reply *wire.Reply) {
 	c.req = c.req.CloneVT() // a stream may still be marshalling the last
 	if c.req.ExpectsLock = false; c.outcome.inDoubt() {
 		c.req.Retry, c.req.Shed = true, 0 // those shed for it are demand only once
+		c.questionDoubt(reply)
 	}
 	if pause == 0 {
 		r.route(c)

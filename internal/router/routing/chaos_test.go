@@ -29,6 +29,8 @@ type chaos struct {
 	waiting int             // requests without an answer
 	logged  map[string]bool // the IDs of writes that may have reached a log
 	barred  map[string]bool // and of those that were said to have had no effect
+
+	findings map[[16]byte]wire.Finding // by wire.WriteName: Seen once it may be in a log, or Unseen once it has been denied
 }
 
 type chaosNode struct {
@@ -42,6 +44,7 @@ var chaosAddresses = []string{"a", "b", "c", "d", "e"}
 
 func newChaos(t *testing.T, seed uint64) *chaos {
 	c := &chaos{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, nodes: map[string]*chaosNode{}, logged: map[string]bool{}, barred: map[string]bool{}}
+	c.findings = map[[16]byte]wire.Finding{}
 	for _, address := range chaosAddresses {
 		c.nodes[address] = &chaosNode{delay: ms}
 	}
@@ -173,9 +176,14 @@ func (s *chaosStream) decide(req *wire.Request) *wire.Reply {
 		return &wire.Reply{Status: done, Routes: []*wire.Route{r}}
 	case s.oneIn(10):
 		return overBudget.CloneVT()
+	case req.Kind == wire.Request_INQUIRY:
+		return s.inquire(req)
 	}
-	if id := string(req.RequestId); req.Kind == wire.Request_WRITE {
-		s.logged[id] = true
+	if id, name := string(req.RequestId), wire.WriteName(req.Key, req.RequestId); req.Kind == wire.Request_WRITE {
+		if finding, known := s.findings[name]; known && finding == wire.Unseen {
+			return busy.CloneVT()
+		}
+		s.logged[id], s.findings[name] = true, wire.Seen
 		if s.barred[id] {
 			s.t.Fatalf("write %s reached a log after it was refused", id)
 		}
@@ -189,6 +197,18 @@ func (s *chaosStream) decide(req *wire.Request) *wire.Reply {
 		return &wire.Reply{Status: done, GatherNs: int64(5 * ms), Readers: req.Readers}
 	}
 	return &wire.Reply{Status: done}
+}
+
+// inquire denies the writes that are in no log.
+func (c *chaos) inquire(req *wire.Request) *wire.Reply {
+	reply := &wire.Reply{Status: done}
+	for _, name := range wire.Inquired(req.Body) {
+		if _, known := c.findings[name]; !known {
+			c.findings[name] = wire.Unseen
+		}
+		reply.Body = append(reply.Body, c.findings[name])
+	}
+	return reply
 }
 
 // request sends one, and checks its answer.

@@ -44,6 +44,16 @@ func (r *Router) checkRefusal(c *call, refusal *wire.Reply) {
 	r.route(c)
 }
 
+// questionDoubt takes the end of a try of a write that is in doubt. If that is a hot key's refusal, the next step is an inquiry.
+//
+// More tries could be refused until the deadline, and are sure to be once the client's own retry has been throttled. A denial stops
+// this call's earlier tries as it does any attempt that was given up, and so makes the refusal true. A step is left to its transaction.
+func (c *call) questionDoubt(reply *wire.Reply) {
+	if reply.Status == wire.Reply_REFUSED && !astray(reply) && !c.step && (c.hot() || reply.Refusal == wire.Refusal_HOT_KEY) {
+		c.outcome.withheld = reply
+	}
+}
+
 // add has a call's ID go with the node's next inquiry.
 func (q *inquiries) add(r *Router, n *node, c *call) {
 	switch q.waiting = append(q.waiting, c); {
@@ -108,10 +118,10 @@ func (r *Router) inquired(inquiry *call, reply *wire.Reply) {
 	inquiry.among.owed--
 	answered := reply.Status == wire.Reply_DONE && len(reply.Body) == len(inquiry.inquirers)
 	for i, c := range inquiry.inquirers {
-		switch {
-		case reply.Status == wire.Reply_REFUSED, answered && reply.Body[i] == wire.Unrecorded:
+		switch tooBusy := reply.Status == wire.Reply_REFUSED || answered && reply.Body[i] == wire.Unrecorded; {
+		case tooBusy && !c.outcome.inDoubt():
 			r.answer(c, unasked)
-		case !answered || reply.Body[i] == wire.AskAgain:
+		case tooBusy || !answered || reply.Body[i] == wire.AskAgain:
 			r.conclude(c, unsent)
 		case reply.Body[i] == wire.NotLed:
 			r.answered(c, &wire.Reply{Status: wire.Reply_MISADDRESSED, Routes: reply.Routes})

@@ -29,7 +29,7 @@ const freeTries = 4
 // An outcome follows one request through its tries, and decides what the client is told.
 //
 // "Refused" and "no such table" promise that the request had no effect, so while a try of a write may have reached a log,
-// only "done" or "unknown" can be said, whatever later tries hear. The write is then tried until its deadline, however hot its key.
+// only "done" or "unknown" can be said, whatever later tries hear. The write is then tried until its deadline, unless an inquiry rules those tries out.
 type outcome struct {
 	write  bool
 	doubts int // the tries that may have applied, or may yet
