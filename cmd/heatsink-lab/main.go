@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/cli/flags"
 	"heatsink/internal/lab/calls"
+	"heatsink/internal/lab/scale"
 	"heatsink/internal/lab/scorecard"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/sys/observe"
@@ -26,6 +27,7 @@ type cli struct {
 	Torture   tortureCmd   `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
 	Scorecard scorecardCmd `cmd:"" help:"Play many shapes of surge in the simulation, and show what each does to bystanders."`
 	Calls     callsCmd     `cmd:"" help:"Time each call through the AWS SDK, with small and large items, beside its floor."`
+	Scale     scaleCmd     `cmd:"" help:"Measure one real role at production's size, among stand-ins for the others."`
 }
 
 type tortureCmd struct {
@@ -45,6 +47,27 @@ type callsCmd struct {
 }
 
 func (c *callsCmd) Run(ctx context.Context) error { return calls.Run(ctx, c.Config, os.Stdout) }
+
+type scaleCmd struct {
+	Router  scaleRouterCmd  `cmd:"" help:"Load a real router in front of stand-in nodes."`
+	Control scaleControlCmd `cmd:"" help:"Put real control through routers' starts, open consoles, a failover and an outage."`
+}
+
+type scaleRouterCmd struct {
+	scale.RouterConfig `embed:""`
+}
+
+func (c *scaleRouterCmd) Run(ctx context.Context) error {
+	return scale.RunRouter(ctx, c.RouterConfig, os.Stdout)
+}
+
+type scaleControlCmd struct {
+	scale.ControlConfig `embed:""`
+}
+
+func (c *scaleControlCmd) Run(ctx context.Context) error {
+	return scale.RunControl(ctx, c.ControlConfig, os.Stdout)
+}
 
 func main() {
 	var commands cli

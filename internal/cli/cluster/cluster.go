@@ -47,6 +47,9 @@ type Config struct {
 	// change its Listen, Address, Metrics, Zone, Env, CPUs and Prepare. To be able to cut links,
 	// start a relay to Listen on ports from ClaimPorts, and put its address in Address.
 	Customize func(*Member) error
+
+	// StandIns, if set, starts so many Nodes of the caller's own, once the secrets are there. They aren't members.
+	StandIns func(*Cluster) error
 }
 
 // A Cluster is a set of members. Its methods may be called from any goroutine.
@@ -101,6 +104,9 @@ func (c *Cluster) prepare() (err error) {
 		Node:    cmp.Or(max(len(had[Node]), c.cfg.Nodes), zones),
 		Router:  cmp.Or(c.cfg.Routers, len(had[Router]), 1),
 	}
+	if c.cfg.StandIns != nil {
+		counts[Node] = 0
+	}
 	for _, role := range Roles {
 		for i := range counts[role] {
 			m, err := c.newMember(role, i)
@@ -118,7 +124,10 @@ func (c *Cluster) prepare() (err error) {
 	if err := writeJSON(filepath.Join(c.cfg.Dir, layoutName), c.layout); err != nil {
 		return err
 	}
-	return c.initSecrets()
+	if err := c.initSecrets(); err != nil || c.cfg.StandIns == nil {
+		return err
+	}
+	return c.cfg.StandIns(c)
 }
 
 func (c *Cluster) newMember(role Role, i int) (*Member, error) {
@@ -181,7 +190,7 @@ func (c *Cluster) controlFlag() string {
 // so it founds only a cluster in which none has a past. It may well fail, as it does if the binary is of a release without it.
 func (c *Cluster) foundAndWait(ctx context.Context) error {
 	var said bytes.Buffer
-	cmd := exec.Command(c.cfg.Binary, "found", "--secrets", c.Secrets(), "--control", c.controlFlag(), "--nodes", strconv.Itoa(len(c.Members(Node))))
+	cmd := exec.Command(c.cfg.Binary, "found", "--secrets", c.Secrets(), "--control", c.controlFlag(), "--nodes", strconv.Itoa(max(len(c.Members(Node)), c.cfg.Nodes)))
 	cmd.Env, cmd.Stdout, cmd.Stderr = environment(), &said, &said
 	founding, err := process.Start(cmd, c.cfg.CPUs)
 	if err != nil {
