@@ -164,7 +164,7 @@ func (g *group) status() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
 		SettingsVersion: st.GetSettings().GetVersion(), Deleted: st.GetSettings().GetDeleted(), Bytes: st.GetBytes(), Items: st.GetItems(), Indexes: wire.AddCounts(nil, st.GetIndexes()),
-		Cuts: st.GetCuts(),
+		Cuts: st.GetCuts(), HistoryBytes: st.GetHistory().GetBytes(),
 	}
 	if status.Leading {
 		status.CatchingUp = !g.replica.AsLeader().Established()

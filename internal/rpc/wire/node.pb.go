@@ -3115,19 +3115,20 @@ type PartitionStatus struct {
 	SettingsVersion uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	Bytes           int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Items           int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
-	Indexes         []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                               // as in PartitionState
-	Feeds           []*FeedStatus          `protobuf:"bytes,240,rep,name=feeds,proto3" json:"feeds,omitempty"`                                   // one for each global index in the settings
-	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                     // units admitted a second
-	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`         // why this replica can't take part yet
-	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`     // it would split for heat, but has no credit left
-	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`     // the latest decision to split, or not to
-	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                         // it waits because its disk may be an old copy
-	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't recover without control's descriptor
-	CatchingUp      bool                   `protobuf:"varint,100,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`      // it leads, but has yet to apply all that its predecessors committed
-	Deleted         bool                   `protobuf:"varint,101,opt,name=deleted,proto3" json:"deleted,omitempty"`                              // it has logged its table's deletion, and so applies no later settings
-	Cuts            []*Cut                 `protobuf:"bytes,610,rep,name=cuts,proto3" json:"cuts,omitempty"`                                     // as in PartitionState
-	Uncompared      bool                   `protobuf:"varint,770,opt,name=uncompared,proto3" json:"uncompared,omitempty"`                        // a comparison of its replicas is owed
-	Disputed        bool                   `protobuf:"varint,771,opt,name=disputed,proto3" json:"disputed,omitempty"`                            // it has an item on which they differed
+	Indexes         []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                                // as in PartitionState
+	Feeds           []*FeedStatus          `protobuf:"bytes,240,rep,name=feeds,proto3" json:"feeds,omitempty"`                                    // one for each global index in the settings
+	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                      // units admitted a second
+	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`          // why this replica can't take part yet
+	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`      // it would split for heat, but has no credit left
+	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`      // the latest decision to split, or not to
+	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                          // it waits because its disk may be an old copy
+	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"`  // it can't recover without control's descriptor
+	CatchingUp      bool                   `protobuf:"varint,100,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`       // it leads, but has yet to apply all that its predecessors committed
+	Deleted         bool                   `protobuf:"varint,101,opt,name=deleted,proto3" json:"deleted,omitempty"`                               // it has logged its table's deletion, and so applies no later settings
+	Cuts            []*Cut                 `protobuf:"bytes,610,rep,name=cuts,proto3" json:"cuts,omitempty"`                                      // as in PartitionState
+	Uncompared      bool                   `protobuf:"varint,770,opt,name=uncompared,proto3" json:"uncompared,omitempty"`                         // a comparison of its replicas is owed
+	Disputed        bool                   `protobuf:"varint,771,opt,name=disputed,proto3" json:"disputed,omitempty"`                             // it has an item on which they differed
+	HistoryBytes    int64                  `protobuf:"varint,140,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"` // an estimate, and no part of bytes
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3293,6 +3294,13 @@ func (x *PartitionStatus) GetDisputed() bool {
 		return x.Disputed
 	}
 	return false
+}
+
+func (x *PartitionStatus) GetHistoryBytes() int64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
 }
 
 // A NodeReport goes to control about once a second. Unless it is full, it names
@@ -4284,7 +4292,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\x90\x05\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xb6\x05\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -4311,7 +4319,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"uncompared\x18\x82\x06 \x01(\bR\n" +
 	"uncompared\x12\x1b\n" +
-	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputedJ\x04\b\x16\x10\x19\"\xd3\n" +
+	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputed\x12$\n" +
+	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xd3\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x128\n" +

@@ -1105,6 +1105,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.Deleted = m.Deleted
 	r.Uncompared = m.Uncompared
 	r.Disputed = m.Disputed
+	r.HistoryBytes = m.HistoryBytes
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexCount, len(rhs))
 		for k, v := range rhs {
@@ -3428,6 +3429,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		return false
 	}
 	if this.Deleted != that.Deleted {
+		return false
+	}
+	if this.HistoryBytes != that.HistoryBytes {
 		return false
 	}
 	if len(this.Indexes) != len(that.Indexes) {
@@ -6984,6 +6988,13 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.HistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBytes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Deleted {
 		i--
 		if m.Deleted {
@@ -9189,6 +9200,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.Deleted {
 		n += 3
+	}
+	if m.HistoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryBytes))
 	}
 	if len(m.Indexes) > 0 {
 		for _, e := range m.Indexes {
@@ -16263,6 +16277,25 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBytes", wireType)
+			}
+			m.HistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)

@@ -579,6 +579,7 @@ type Settings struct {
 	SplitBytes    uint64                 `protobuf:"varint,6,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`      // the size at which a partition splits
 	TtlAttribute  string                 `protobuf:"bytes,7,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	History       *HistorySettings       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`       // absent unless the table has had a stream
 	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"` // it takes LoadCommands, and no client can reach it
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
 	CombineWrites bool                   `protobuf:"varint,270,opt,name=combine_writes,json=combineWrites,proto3" json:"combine_writes,omitempty"`
@@ -680,6 +681,13 @@ func (x *Settings) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *Settings) GetHistory() *HistorySettings {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 func (x *Settings) GetRestoring() bool {
@@ -1007,7 +1015,9 @@ type PartitionState struct {
 	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
 	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items and their entries in indexes; an estimate while there is a census
 	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
-	Indexes       []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"` // estimates likewise; those at the end may be missing if they are zero
+	TimestampUs   uint64                 `protobuf:"varint,9,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"` // its hybrid logical clock: the latest timestamp that it has given out
+	History       *HistoryState          `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`                            // absent unless its settings have had one
+	Indexes       []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                           // estimates likewise; those at the end may be missing if they are zero
 	Pledge        *Pledge                `protobuf:"bytes,30,opt,name=pledge,proto3" json:"pledge,omitempty"`
 	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Denials       *Denials               `protobuf:"bytes,330,opt,name=denials,proto3" json:"denials,omitempty"`                            // absent unless there has been one
@@ -1108,6 +1118,20 @@ func (x *PartitionState) GetItems() int64 {
 		return x.Items
 	}
 	return 0
+}
+
+func (x *PartitionState) GetTimestampUs() uint64 {
+	if x != nil {
+		return x.TimestampUs
+	}
+	return 0
+}
+
+func (x *PartitionState) GetHistory() *HistoryState {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 func (x *PartitionState) GetIndexes() []*IndexCount {
@@ -1752,6 +1776,7 @@ type Command struct {
 	Proposal uint64                 `protobuf:"varint,1,opt,name=proposal,proto3" json:"proposal,omitempty"`              // lets the proposer find who waits; unique within a term
 	ClockMs  uint64                 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the partition's clock when this was proposed
 	Level    uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                  // the cluster's, until the partition has applied that
+	LeastUs  uint64                 `protobuf:"varint,8,opt,name=least_us,json=leastUs,proto3" json:"least_us,omitempty"` // the least that its first timestamp may be. Without it, and a history, a command takes none
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Write
@@ -1759,6 +1784,7 @@ type Command struct {
 	//	*Command_Settings
 	//	*Command_Credit
 	//	*Command_Sweep
+	//	*Command_Tick
 	//	*Command_Settle
 	//	*Command_Pledge
 	//	*Command_Merge
@@ -1826,6 +1852,13 @@ func (x *Command) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Command) GetLeastUs() uint64 {
+	if x != nil {
+		return x.LeastUs
+	}
+	return 0
+}
+
 func (x *Command) GetKind() isCommand_Kind {
 	if x != nil {
 		return x.Kind
@@ -1876,6 +1909,15 @@ func (x *Command) GetSweep() *SweepCommand {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetTick() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Tick); ok {
+			return x.Tick
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetSettle() uint64 {
@@ -2001,6 +2043,10 @@ type Command_Sweep struct {
 	Sweep *SweepCommand `protobuf:"bytes,7,opt,name=sweep,proto3,oneof"`
 }
 
+type Command_Tick struct {
+	Tick uint64 `protobuf:"varint,9,opt,name=tick,proto3,oneof"` // raises the timestamp to this
+}
+
 type Command_Settle struct {
 	Settle uint64 `protobuf:"varint,28,opt,name=settle,proto3,oneof"` // the generation that a split began, which the proposer has applied
 }
@@ -2055,6 +2101,8 @@ func (*Command_Credit) isCommand_Kind() {}
 
 func (*Command_Sweep) isCommand_Kind() {}
 
+func (*Command_Tick) isCommand_Kind() {}
+
 func (*Command_Settle) isCommand_Kind() {}
 
 func (*Command_Pledge) isCommand_Kind() {}
@@ -2101,6 +2149,7 @@ type WriteCommand struct {
 	// Of a transaction's step:
 	Lock          *Lock         `protobuf:"bytes,340,opt,name=lock,proto3" json:"lock,omitempty"`
 	Unlock        bool          `protobuf:"varint,341,opt,name=unlock,proto3" json:"unlock,omitempty"`
+	AfterUs       uint64        `protobuf:"varint,18,opt,name=after_us,json=afterUs,proto3" json:"after_us,omitempty"` // its timestamp must be later. Of a COMMIT, this is the commit time
 	Commitments   []*Commitment `protobuf:"bytes,342,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	Undo          *Undo         `protobuf:"bytes,610,opt,name=undo,proto3" json:"undo,omitempty"` // absent unless the partition keeps a cut
 	unknownFields protoimpl.UnknownFields
@@ -2263,6 +2312,13 @@ func (x *WriteCommand) GetUnlock() bool {
 	return false
 }
 
+func (x *WriteCommand) GetAfterUs() uint64 {
+	if x != nil {
+		return x.AfterUs
+	}
+	return 0
+}
+
 func (x *WriteCommand) GetCommitments() []*Commitment {
 	if x != nil {
 		return x.Commitments
@@ -2287,6 +2343,9 @@ type Change struct {
 	Expiry        int64                  `protobuf:"varint,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	Entries       []*EntryChange         `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`                                    // in order, and only of the local indexes that change
 	GlobalEntries []*EntryChange         `protobuf:"bytes,240,rep,name=global_entries,json=globalEntries,proto3" json:"global_entries,omitempty"` // likewise
+	// Only if the partition files rows, as in HistoryRow. Unlike the rest, they do depend on the writes between.
+	Records       uint32 `protobuf:"varint,6,opt,name=records,proto3" json:"records,omitempty"`
+	Patches       []byte `protobuf:"bytes,7,opt,name=patches,proto3" json:"patches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2359,6 +2418,20 @@ func (x *Change) GetEntries() []*EntryChange {
 func (x *Change) GetGlobalEntries() []*EntryChange {
 	if x != nil {
 		return x.GlobalEntries
+	}
+	return nil
+}
+
+func (x *Change) GetRecords() uint32 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *Change) GetPatches() []byte {
+	if x != nil {
+		return x.Patches
 	}
 	return nil
 }
@@ -2682,6 +2755,7 @@ type SweepCommand struct {
 	Generation    uint64      `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Census        *CensusStep `protobuf:"bytes,4,opt,name=census,proto3" json:"census,omitempty"`
 	Pass          *PassStep   `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"`
+	Trim          *TrimStep   `protobuf:"bytes,6,opt,name=trim,proto3" json:"trim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2744,6 +2818,13 @@ func (x *SweepCommand) GetPass() *PassStep {
 	return nil
 }
 
+func (x *SweepCommand) GetTrim() *TrimStep {
+	if x != nil {
+		return x.Trim
+	}
+	return nil
+}
+
 // A SweptItem is an item that a step has met.
 type SweptItem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2752,7 +2833,8 @@ type SweptItem struct {
 	Expiry        int64                  `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	Entries       []*EntryChange         `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"` // if it is to be deleted: those that go with it
 	GlobalEntries []*EntryChange         `protobuf:"bytes,240,rep,name=global_entries,json=globalEntries,proto3" json:"global_entries,omitempty"`
-	Undo          *Undo                  `protobuf:"bytes,610,opt,name=undo,proto3" json:"undo,omitempty"` // as in WriteCommand
+	Undo          *Undo                  `protobuf:"bytes,610,opt,name=undo,proto3" json:"undo,omitempty"`     // as in WriteCommand
+	Patches       []byte                 `protobuf:"bytes,5,opt,name=patches,proto3" json:"patches,omitempty"` // as in Change, if it is to be deleted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2825,6 +2907,13 @@ func (x *SweptItem) GetGlobalEntries() []*EntryChange {
 func (x *SweptItem) GetUndo() *Undo {
 	if x != nil {
 		return x.Undo
+	}
+	return nil
+}
+
+func (x *SweptItem) GetPatches() []byte {
+	if x != nil {
+		return x.Patches
 	}
 	return nil
 }
@@ -3278,7 +3367,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\tcut.proto\x1a\vindex.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\tcut.proto\x1a\rhistory.proto\x1a\vindex.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -3328,7 +3417,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\x9b\x04\n" +
+	"\bOUTGOING\x10\x03\"\xd3\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
@@ -3341,7 +3430,8 @@ const file_partition_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\x06 \x01(\x04R\n" +
 	"splitBytes\x12#\n" +
 	"\rttl_attribute\x18\a \x01(\tR\fttlAttribute\x12\x18\n" +
-	"\adeleted\x18\b \x01(\bR\adeleted\x12\x1c\n" +
+	"\adeleted\x18\b \x01(\bR\adeleted\x126\n" +
+	"\ahistory\x18\t \x01(\v2\x1c.heatsink.v1.HistorySettingsR\ahistory\x12\x1c\n" +
 	"\trestoring\x18F \x01(\bR\trestoring\x12\x1f\n" +
 	"\vshare_reads\x18\x14 \x01(\bR\n" +
 	"shareReads\x12&\n" +
@@ -3368,7 +3458,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xdc\x06\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xb4\a\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -3377,7 +3467,10 @@ const file_partition_proto_rawDesc = "" +
 	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\x12\x19\n" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05items\x18\a \x01(\x03R\x05items\x122\n" +
+	"\x05items\x18\a \x01(\x03R\x05items\x12!\n" +
+	"\ftimestamp_us\x18\t \x01(\x04R\vtimestampUs\x123\n" +
+	"\ahistory\x18\n" +
+	" \x01(\v2\x19.heatsink.v1.HistoryStateR\ahistory\x122\n" +
 	"\aindexes\x18\x96\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\x12+\n" +
 	"\x06pledge\x18\x1e \x01(\v2\x13.heatsink.v1.PledgeR\x06pledge\x12(\n" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12/\n" +
@@ -3450,16 +3543,18 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x9e\a\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xcf\a\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
-	"\x05level\x18\x82\x01 \x01(\rR\x05level\x121\n" +
+	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\x19\n" +
+	"\bleast_us\x18\b \x01(\x04R\aleastUs\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.heatsink.v1.WriteCommandH\x00R\x05write\x121\n" +
 	"\x05split\x18\x04 \x01(\v2\x19.heatsink.v1.SplitCommandH\x00R\x05split\x123\n" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +
 	"\x06credit\x18\x06 \x01(\v2\x1a.heatsink.v1.CreditCommandH\x00R\x06credit\x121\n" +
-	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweep\x12\x18\n" +
+	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweep\x12\x14\n" +
+	"\x04tick\x18\t \x01(\x04H\x00R\x04tick\x12\x18\n" +
 	"\x06settle\x18\x1c \x01(\x04H\x00R\x06settle\x124\n" +
 	"\x06pledge\x18\x1e \x01(\v2\x1a.heatsink.v1.PledgeCommandH\x00R\x06pledge\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
@@ -3471,7 +3566,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\x03cut\x128\n" +
 	"\acompare\x18\x82\x06 \x01(\v2\x1b.heatsink.v1.CompareCommandH\x00R\acompare\x128\n" +
 	"\adispute\x18\x83\x06 \x01(\v2\x1b.heatsink.v1.DisputeCommandH\x00R\adisputeB\x06\n" +
-	"\x04kind\"\x93\x05\n" +
+	"\x04kind\"\xae\x05\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3493,9 +3588,10 @@ const file_partition_proto_rawDesc = "" +
 	"\vother_items\x18\x90\x02 \x03(\v2\x19.heatsink.v1.WriteCommandR\n" +
 	"otherItems\x12&\n" +
 	"\x04lock\x18\xd4\x02 \x01(\v2\x11.heatsink.v1.LockR\x04lock\x12\x17\n" +
-	"\x06unlock\x18\xd5\x02 \x01(\bR\x06unlock\x12:\n" +
+	"\x06unlock\x18\xd5\x02 \x01(\bR\x06unlock\x12\x19\n" +
+	"\bafter_us\x18\x12 \x01(\x04R\aafterUs\x12:\n" +
 	"\vcommitments\x18\xd6\x02 \x03(\v2\x17.heatsink.v1.CommitmentR\vcommitments\x12&\n" +
-	"\x04undo\x18\xe2\x04 \x01(\v2\x11.heatsink.v1.UndoR\x04undoJ\x04\b\x04\x10\t\"\xe2\x01\n" +
+	"\x04undo\x18\xe2\x04 \x01(\v2\x11.heatsink.v1.UndoR\x04undoJ\x04\b\x04\x10\t\"\x96\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
@@ -3503,7 +3599,9 @@ const file_partition_proto_rawDesc = "" +
 	"old_expiry\x18\x03 \x01(\x03R\toldExpiry\x12\x16\n" +
 	"\x06expiry\x18\x04 \x01(\x03R\x06expiry\x122\n" +
 	"\aentries\x18\x05 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\x12@\n" +
-	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\"\xf9\x01\n" +
+	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\x12\x18\n" +
+	"\arecords\x18\x06 \x01(\rR\arecords\x12\x18\n" +
+	"\apatches\x18\a \x01(\fR\apatches\"\xf9\x01\n" +
 	"\x0eDisputeCommand\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1e\n" +
 	"\n" +
@@ -3541,21 +3639,23 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\fsplit_credit\x18\x02 \x01(\rR\vsplitCredit\"\xa6\x01\n" +
+	"\fsplit_credit\x18\x02 \x01(\rR\vsplitCredit\"\xd1\x01\n" +
 	"\fSweepCommand\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12/\n" +
 	"\x06census\x18\x04 \x01(\v2\x17.heatsink.v1.CensusStepR\x06census\x12)\n" +
-	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04passJ\x04\b\x01\x10\x02\"\xeb\x01\n" +
+	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04pass\x12)\n" +
+	"\x04trim\x18\x06 \x01(\v2\x15.heatsink.v1.TrimStepR\x04trimJ\x04\b\x01\x10\x02\"\x85\x02\n" +
 	"\tSweptItem\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\fR\x05place\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
 	"\x06expiry\x18\x03 \x01(\x03R\x06expiry\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\x12@\n" +
 	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\x12&\n" +
-	"\x04undo\x18\xe2\x04 \x01(\v2\x11.heatsink.v1.UndoR\x04undo\"\xb3\x01\n" +
+	"\x04undo\x18\xe2\x04 \x01(\v2\x11.heatsink.v1.UndoR\x04undo\x12\x18\n" +
+	"\apatches\x18\x05 \x01(\fR\apatches\"\xb3\x01\n" +
 	"\n" +
 	"CensusStep\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x14\n" +
@@ -3622,21 +3722,24 @@ var file_partition_proto_goTypes = []any{
 	(*DenialsCommand_Block)(nil), // 35: heatsink.v1.DenialsCommand.Block
 	(*Denials_Volume)(nil),       // 36: heatsink.v1.Denials.Volume
 	(*DisputeCommand_Item)(nil),  // 37: heatsink.v1.DisputeCommand.Item
-	(*IndexedTable)(nil),         // 38: heatsink.v1.IndexedTable
-	(*IndexCount)(nil),           // 39: heatsink.v1.IndexCount
-	(*FeedState)(nil),            // 40: heatsink.v1.FeedState
-	(*TransactionState)(nil),     // 41: heatsink.v1.TransactionState
-	(*Cut)(nil),                  // 42: heatsink.v1.Cut
-	(*Comparison)(nil),           // 43: heatsink.v1.Comparison
-	(*FeedCommand)(nil),          // 44: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),       // 45: heatsink.v1.EntriesCommand
-	(*TransactionCommand)(nil),   // 46: heatsink.v1.TransactionCommand
-	(*CompareCommand)(nil),       // 47: heatsink.v1.CompareCommand
-	(*Lock)(nil),                 // 48: heatsink.v1.Lock
-	(*Commitment)(nil),           // 49: heatsink.v1.Commitment
-	(*Undo)(nil),                 // 50: heatsink.v1.Undo
-	(*EntryChange)(nil),          // 51: heatsink.v1.EntryChange
-	(*Dispute)(nil),              // 52: heatsink.v1.Dispute
+	(*HistorySettings)(nil),      // 38: heatsink.v1.HistorySettings
+	(*IndexedTable)(nil),         // 39: heatsink.v1.IndexedTable
+	(*HistoryState)(nil),         // 40: heatsink.v1.HistoryState
+	(*IndexCount)(nil),           // 41: heatsink.v1.IndexCount
+	(*FeedState)(nil),            // 42: heatsink.v1.FeedState
+	(*TransactionState)(nil),     // 43: heatsink.v1.TransactionState
+	(*Cut)(nil),                  // 44: heatsink.v1.Cut
+	(*Comparison)(nil),           // 45: heatsink.v1.Comparison
+	(*FeedCommand)(nil),          // 46: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),       // 47: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil),   // 48: heatsink.v1.TransactionCommand
+	(*CompareCommand)(nil),       // 49: heatsink.v1.CompareCommand
+	(*Lock)(nil),                 // 50: heatsink.v1.Lock
+	(*Commitment)(nil),           // 51: heatsink.v1.Commitment
+	(*Undo)(nil),                 // 52: heatsink.v1.Undo
+	(*EntryChange)(nil),          // 53: heatsink.v1.EntryChange
+	(*TrimStep)(nil),             // 54: heatsink.v1.TrimStep
+	(*Dispute)(nil),              // 55: heatsink.v1.Dispute
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -3644,72 +3747,75 @@ var file_partition_proto_depIdxs = []int32{
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
 	33, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	38, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
-	8,  // 6: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
-	11, // 7: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
-	10, // 8: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
-	2,  // 9: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	7,  // 10: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	39, // 11: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
-	13, // 12: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
-	15, // 13: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	17, // 14: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
-	19, // 15: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	20, // 16: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	40, // 17: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
-	41, // 18: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
-	42, // 19: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
-	43, // 20: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
-	13, // 21: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	34, // 22: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	18, // 23: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	35, // 24: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
-	36, // 25: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
-	39, // 26: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	22, // 27: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	25, // 28: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 29: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	28, // 30: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	29, // 31: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	14, // 32: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	26, // 33: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	27, // 34: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	44, // 35: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	45, // 36: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	16, // 37: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
-	46, // 38: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
-	42, // 39: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
-	47, // 40: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
-	24, // 41: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
-	23, // 42: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	22, // 43: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	48, // 44: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
-	49, // 45: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
-	50, // 46: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
-	51, // 47: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	51, // 48: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	37, // 49: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
-	2,  // 50: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 51: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 52: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 53: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 54: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	31, // 55: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	32, // 56: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	51, // 57: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	51, // 58: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	50, // 59: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
-	30, // 60: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	39, // 61: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	30, // 62: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	18, // 63: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	23, // 64: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
-	52, // 65: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	38, // 5: heatsink.v1.Settings.history:type_name -> heatsink.v1.HistorySettings
+	39, // 6: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	8,  // 7: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
+	11, // 8: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
+	10, // 9: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
+	2,  // 10: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	7,  // 11: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	40, // 12: heatsink.v1.PartitionState.history:type_name -> heatsink.v1.HistoryState
+	41, // 13: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	13, // 14: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
+	15, // 15: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	17, // 16: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
+	19, // 17: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	20, // 18: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	42, // 19: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
+	43, // 20: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
+	44, // 21: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
+	45, // 22: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
+	13, // 23: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	34, // 24: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	18, // 25: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	35, // 26: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
+	36, // 27: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
+	41, // 28: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	22, // 29: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	25, // 30: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 31: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	28, // 32: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	29, // 33: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	14, // 34: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	26, // 35: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	27, // 36: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	46, // 37: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	47, // 38: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	16, // 39: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	48, // 40: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	44, // 41: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
+	49, // 42: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
+	24, // 43: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
+	23, // 44: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	22, // 45: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	50, // 46: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	51, // 47: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	52, // 48: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
+	53, // 49: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	53, // 50: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	37, // 51: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
+	2,  // 52: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 53: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 54: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 55: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 56: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	31, // 57: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	32, // 58: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	54, // 59: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
+	53, // 60: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	53, // 61: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	52, // 62: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
+	30, // 63: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	41, // 64: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	30, // 65: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	18, // 66: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	23, // 67: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
+	55, // 68: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3719,6 +3825,7 @@ func file_partition_proto_init() {
 	}
 	file_comparison_proto_init()
 	file_cut_proto_init()
+	file_history_proto_init()
 	file_index_proto_init()
 	file_transaction_proto_init()
 	file_partition_proto_msgTypes[19].OneofWrappers = []any{
@@ -3727,6 +3834,7 @@ func file_partition_proto_init() {
 		(*Command_Settings)(nil),
 		(*Command_Credit)(nil),
 		(*Command_Sweep)(nil),
+		(*Command_Tick)(nil),
 		(*Command_Settle)(nil),
 		(*Command_Pledge)(nil),
 		(*Command_Merge)(nil),

@@ -186,6 +186,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.SplitBytes = m.SplitBytes
 	r.TtlAttribute = m.TtlAttribute
 	r.Deleted = m.Deleted
+	r.History = m.History.CloneVT()
 	r.Restoring = m.Restoring
 	r.ShareReads = m.ShareReads
 	r.CombineWrites = m.CombineWrites
@@ -340,6 +341,8 @@ func (m *PartitionState) CloneVT() *PartitionState {
 	r.ClockMs = m.ClockMs
 	r.Bytes = m.Bytes
 	r.Items = m.Items
+	r.TimestampUs = m.TimestampUs
+	r.History = m.History.CloneVT()
 	r.Pledge = m.Pledge.CloneVT()
 	r.Dedup = m.Dedup.CloneVT()
 	r.Denials = m.Denials.CloneVT()
@@ -649,6 +652,7 @@ func (m *Command) CloneVT() *Command {
 	r.Proposal = m.Proposal
 	r.ClockMs = m.ClockMs
 	r.Level = m.Level
+	r.LeastUs = m.LeastUs
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isCommand_Kind }).CloneVT()
 	}
@@ -705,6 +709,15 @@ func (m *Command_Sweep) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_Sweep)
 	r.Sweep = m.Sweep.CloneVT()
+	return r
+}
+
+func (m *Command_Tick) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_Tick)(nil)
+	}
+	r := new(Command_Tick)
+	r.Tick = m.Tick
 	return r
 }
 
@@ -825,6 +838,7 @@ func (m *WriteCommand) CloneVT() *WriteCommand {
 	r.Combined = m.Combined
 	r.Lock = m.Lock.CloneVT()
 	r.Unlock = m.Unlock
+	r.AfterUs = m.AfterUs
 	r.Undo = m.Undo.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -879,6 +893,7 @@ func (m *Change) CloneVT() *Change {
 	r.OldSize = m.OldSize
 	r.OldExpiry = m.OldExpiry
 	r.Expiry = m.Expiry
+	r.Records = m.Records
 	if rhs := m.Row; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -897,6 +912,11 @@ func (m *Change) CloneVT() *Change {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.GlobalEntries = tmpContainer
+	}
+	if rhs := m.Patches; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Patches = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1063,6 +1083,7 @@ func (m *SweepCommand) CloneVT() *SweepCommand {
 	r.Generation = m.Generation
 	r.Census = m.Census.CloneVT()
 	r.Pass = m.Pass.CloneVT()
+	r.Trim = m.Trim.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1100,6 +1121,11 @@ func (m *SweptItem) CloneVT() *SweptItem {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.GlobalEntries = tmpContainer
+	}
+	if rhs := m.Patches; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Patches = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1452,6 +1478,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if this.Deleted != that.Deleted {
 		return false
 	}
+	if !this.History.EqualVT(that.History) {
+		return false
+	}
 	if this.ShareReads != that.ShareReads {
 		return false
 	}
@@ -1681,6 +1710,12 @@ func (this *PartitionState) EqualVT(that *PartitionState) bool {
 		return false
 	}
 	if this.Items != that.Items {
+		return false
+	}
+	if this.TimestampUs != that.TimestampUs {
+		return false
+	}
+	if !this.History.EqualVT(that.History) {
 		return false
 	}
 	if !this.Dedup.EqualVT(that.Dedup) {
@@ -2168,6 +2203,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.ClockMs != that.ClockMs {
 		return false
 	}
+	if this.LeastUs != that.LeastUs {
+		return false
+	}
 	if this.Level != that.Level {
 		return false
 	}
@@ -2302,6 +2340,23 @@ func (this *Command_Sweep) EqualVT(thatIface isCommand_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_Tick) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_Tick)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Tick != that.Tick {
+		return false
 	}
 	return true
 }
@@ -2615,6 +2670,9 @@ func (this *WriteCommand) EqualVT(that *WriteCommand) bool {
 	if this.RandomId != that.RandomId {
 		return false
 	}
+	if this.AfterUs != that.AfterUs {
+		return false
+	}
 	if this.PlainDigest != that.PlainDigest {
 		return false
 	}
@@ -2711,6 +2769,12 @@ func (this *Change) EqualVT(that *Change) bool {
 				return false
 			}
 		}
+	}
+	if this.Records != that.Records {
+		return false
+	}
+	if string(this.Patches) != string(that.Patches) {
+		return false
 	}
 	if len(this.GlobalEntries) != len(that.GlobalEntries) {
 		return false
@@ -2952,6 +3016,9 @@ func (this *SweepCommand) EqualVT(that *SweepCommand) bool {
 	if !this.Pass.EqualVT(that.Pass) {
 		return false
 	}
+	if !this.Trim.EqualVT(that.Trim) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2993,6 +3060,9 @@ func (this *SweptItem) EqualVT(that *SweptItem) bool {
 				return false
 			}
 		}
+	}
+	if string(this.Patches) != string(that.Patches) {
+		return false
 	}
 	if len(this.GlobalEntries) != len(that.GlobalEntries) {
 		return false
@@ -3650,6 +3720,16 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.History != nil {
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.Deleted {
 		i--
 		if m.Deleted {
@@ -4139,6 +4219,21 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xaa
+	}
+	if m.History != nil {
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.TimestampUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampUs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Items != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Items))
@@ -4870,6 +4965,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.LeastUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastUs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMs))
 		i--
@@ -4976,6 +5076,18 @@ func (m *Command_Sweep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_Tick) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tick))
+	i--
+	dAtA[i] = 0x48
 	return len(dAtA) - i, nil
 }
 func (m *Command_Settle) MarshalToVT(dAtA []byte) (int, error) {
@@ -5320,6 +5432,13 @@ func (m *WriteCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe9
 	}
+	if m.AfterUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RandomId {
 		i--
 		if m.RandomId {
@@ -5453,6 +5572,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if len(m.Patches) > 0 {
+		i -= len(m.Patches)
+		copy(dAtA[i:], m.Patches)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Patches)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.Records != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Records))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -5865,6 +5996,16 @@ func (m *SweepCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Trim != nil {
+		size, err := m.Trim.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Pass != nil {
 		size, err := m.Pass.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5953,6 +6094,13 @@ func (m *SweptItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if len(m.Patches) > 0 {
+		i -= len(m.Patches)
+		copy(dAtA[i:], m.Patches)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Patches)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -6327,6 +6475,10 @@ func (m *Settings) SizeVT() (n int) {
 	if m.Deleted {
 		n += 2
 	}
+	if m.History != nil {
+		l = m.History.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ShareReads {
 		n += 3
 	}
@@ -6490,6 +6642,13 @@ func (m *PartitionState) SizeVT() (n int) {
 	}
 	if m.Items != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Items))
+	}
+	if m.TimestampUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampUs))
+	}
+	if m.History != nil {
+		l = m.History.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Dedup != nil {
 		l = m.Dedup.SizeVT()
@@ -6822,6 +6981,9 @@ func (m *Command) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.LeastUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastUs))
+	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
@@ -6887,6 +7049,15 @@ func (m *Command_Sweep) SizeVT() (n int) {
 		l = m.Sweep.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_Tick) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
 	return n
 }
 func (m *Command_Settle) SizeVT() (n int) {
@@ -7064,6 +7235,9 @@ func (m *WriteCommand) SizeVT() (n int) {
 	if m.RandomId {
 		n += 3
 	}
+	if m.AfterUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterUs))
+	}
 	if m.PlainDigest != 0 {
 		n += 10
 	}
@@ -7125,6 +7299,13 @@ func (m *Change) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Records != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Records))
+	}
+	l = len(m.Patches)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.GlobalEntries) > 0 {
 		for _, e := range m.GlobalEntries {
@@ -7290,6 +7471,10 @@ func (m *SweepCommand) SizeVT() (n int) {
 		l = m.Pass.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Trim != nil {
+		l = m.Trim.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7315,6 +7500,10 @@ func (m *SweptItem) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Patches)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.GlobalEntries) > 0 {
 		for _, e := range m.GlobalEntries {
@@ -8512,6 +8701,42 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.History == nil {
+				m.History = &HistorySettings{}
+			}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShareReads", wireType)
@@ -9518,6 +9743,61 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampUs", wireType)
+			}
+			m.TimestampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.History == nil {
+				m.History = &HistoryState{}
+			}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dedup", wireType)
@@ -11701,6 +11981,45 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_Sweep{Sweep: v}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastUs", wireType)
+			}
+			m.LeastUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_Tick{Tick: v}
 		case 28:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settle", wireType)
@@ -12475,6 +12794,25 @@ func (m *WriteCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RandomId = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterUs", wireType)
+			}
+			m.AfterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 61:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
@@ -12872,6 +13210,59 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			m.Entries = append(m.Entries, &EntryChange{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
+			}
+			m.Records = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Records |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patches", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Patches = append(m.Patches[:0], dAtA[iNdEx:postIndex]...)
+			if m.Patches == nil {
+				m.Patches = []byte{}
 			}
 			iNdEx = postIndex
 		case 240:
@@ -13889,6 +14280,42 @@ func (m *SweepCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trim", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trim == nil {
+				m.Trim = &TrimStep{}
+			}
+			if err := m.Trim.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14044,6 +14471,40 @@ func (m *SweptItem) UnmarshalVT(dAtA []byte) error {
 			m.Entries = append(m.Entries, &EntryChange{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patches", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Patches = append(m.Patches[:0], dAtA[iNdEx:postIndex]...)
+			if m.Patches == nil {
+				m.Patches = []byte{}
 			}
 			iNdEx = postIndex
 		case 240:
@@ -15626,6 +16087,42 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.History == nil {
+				m.History = &HistorySettings{}
+			}
+			if err := m.History.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShareReads", wireType)
@@ -16648,6 +17145,61 @@ func (m *PartitionState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampUs", wireType)
+			}
+			m.TimestampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.History == nil {
+				m.History = &HistoryState{}
+			}
+			if err := m.History.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dedup", wireType)
@@ -18826,6 +19378,45 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_Sweep{Sweep: v}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastUs", wireType)
+			}
+			m.LeastUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_Tick{Tick: v}
 		case 28:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settle", wireType)
@@ -19591,6 +20182,25 @@ func (m *WriteCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RandomId = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterUs", wireType)
+			}
+			m.AfterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 61:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
@@ -19983,6 +20593,56 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
+			}
+			m.Records = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Records |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patches", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Patches = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 240:
 			if wireType != 2 {
@@ -20994,6 +21654,42 @@ func (m *SweepCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trim", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trim == nil {
+				m.Trim = &TrimStep{}
+			}
+			if err := m.Trim.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21147,6 +21843,37 @@ func (m *SweptItem) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patches", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Patches = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 240:
 			if wireType != 2 {

@@ -39,6 +39,8 @@ const (
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
 	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
 
+	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
+
 	latest Level = 5
 )
 
@@ -59,6 +61,10 @@ var introduced = map[Level][]string{
 		"ClusterStatus.uncompared_partitions", "ClusterStatus.disputed_partitions", "ClusterStatus.disputed_tables",
 
 		"Minute.omitted_by_table",
+
+		// History.
+		"Settings.history", "PartitionState.timestamp_us", "PartitionState.history", "Command.least_us", "Command.tick", "WriteCommand.after_us",
+		"Change.records", "Change.patches", "SweepCommand.trim", "SweptItem.patches", "Request.HISTORY", "PartitionStatus.history_bytes",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
