@@ -113,7 +113,7 @@ func (r *Run) lateExpiry() {
 	}
 }
 
-// largestTransaction sends 100 items of 39 KB to an idle table that has budget to spare, under the default ceiling.
+// largestTransaction sends 100 items of 39 KB to an idle table that has budget to spare, under a ceiling of 500.
 func (r *Run) largestTransaction() {
 	r.newTable("saves", false, 1000, 4000)
 	for _, shape := range [][2]int{{100, unless(r, 39, 4)}, {1, unless(r, 390, 300)}} {
@@ -133,7 +133,7 @@ func (r *Run) largestTransaction() {
 
 func init() {
 	addCase("late-expiry", "an item expires among 6,000 that have a day to live; control: among 25", 3, (*Run).lateExpiry).Ceiling = 20000
-	addCase("largest-transaction", "transactions of 3.9 MB, and of one item of 390 KB, under the default ceiling; control: smaller ones", 3, (*Run).largestTransaction)
+	addCase("largest-transaction", "transactions of 3.9 MB, and of one item of 390 KB, under a ceiling of 500; control: smaller ones", 3, (*Run).largestTransaction)
 	scenarios = append(scenarios,
 		&Scenario{Name: "one-cut", About: "players on a table that splits, merges and moves, while one link between nodes stays cut; control: no cut", Nodes: 4, Network: true,
 			Play: func(r *Run) {

@@ -7,7 +7,7 @@
 **Cause.** Its doubled price is 780 units. A ceiling of 500 allows at most 750 in any second, with all that it may save up.
 
 **It is open**, and no fix was built. The interface says both that a transaction costs twice as much, and that no item is an exception to the ceiling. A fix must change one of those, or the default.
-`TestATransactionOfTheLargestItemIsServedUnderTheDefaultCeiling` is marked for it.
+`TestATransactionOfTheLargestItemIsServedUnderALowCeiling` is marked for it. Control's default has since become 10,000, so only `dev`, or a ceiling that was lowered, shows it.
 
 **An argument that none can keep both, which a tester refuted.** The transaction is admitted at one moment, so any second that holds that moment has its 780 units, however long the partition had rested. Paying beforehand or afterwards changes nothing in that count.
 It is refused at once, and told the least ceiling that would serve it. A default of 552 would serve every item, but the interface gives 500.

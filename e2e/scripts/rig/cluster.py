@@ -21,7 +21,7 @@ class Cluster(ByHand):
     def __init__(s, nodes=3, controls=1, routers=1, bin=BIN, backups=None, cflags=(), nflags=(), rflags=("--private-network",), zones=0):
         super().__init__(bin); s.base, s.lock = claim_ports(); s.p, s.argv, s.addr, s.met = {}, {}, {}, {}
         s.backups = backups or f"file://{s.dir}/backups"; s.nflags, s.zones = list(nflags), zones
-        s.env = dict(PATH=os.environ["PATH"], HOME=s.dir, AWS_EC2_METADATA_DISABLED="true", AWS_ACCESS_KEY_ID=AK, AWS_SECRET_ACCESS_KEY=SK, AWS_REGION="local")
+        s.env = dict(PATH=os.environ["PATH"], HOME=s.dir, HEATSINK_CEILING="500", AWS_EC2_METADATA_DISABLED="true", AWS_ACCESS_KEY_ID=AK, AWS_SECRET_ACCESS_KEY=SK, AWS_REGION="local")
         s.ctl = ",".join(f"127.0.0.1:{s.base + 4 * i}" for i in range(controls)); s.routers = [f"r{i}" for i in range(routers)]
         for i in range(controls): s.define(f"c{i}", "control", 4 * i, 4 * i + 3, ["--dir", f"{s.dir}/c{i}", "--mark-dir", s.marks, "--backups", s.backups, *cflags])
         for i in range(nodes): s.node(i)

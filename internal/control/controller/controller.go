@@ -20,7 +20,7 @@ const (
 
 // Policy holds the flags of control that decide things. Every control process should have the same.
 type Policy struct {
-	Ceiling       uint64        `default:"500" help:"Hard limit of one partition, in units a second, reads and writes together."`
+	Ceiling       uint64        `default:"10000" help:"Hard limit of one partition, in units a second, reads and writes together."`
 	DefaultBudget uint64        `default:"2000" help:"Read budget and write budget, in units a second, of a PAY_PER_REQUEST table that names none."`
 	SplitBytes    uint64        `default:"1073741824" help:"Size at which a partition splits."`
 	Grace         time.Duration `default:"20s" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere."`

@@ -44,7 +44,7 @@ func updateLargeItemsOverTheBudget(t *testing.T, seed uint64) {
 	})
 }
 
-func TestATransactionOfTheLargestItemIsServedUnderTheDefaultCeiling(t *testing.T) {
+func TestATransactionOfTheLargestItemIsServedUnderALowCeiling(t *testing.T) {
 	if knownbug.Fails(t, "H164", "refused as PARTITION_CEILING") {
 		return
 	}

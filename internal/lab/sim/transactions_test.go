@@ -56,13 +56,17 @@ func playMarketOn(t *testing.T, nodes int, budget float64, play func(market)) {
 }
 
 func playMarketSeed(t *testing.T, seed uint64, nodes int, budget float64, play func(market)) {
+	playMarketIn(t, seed, Cluster{Nodes: nodes, Routers: 4, Ceiling: 500}, budget, play)
+}
+
+func playMarketIn(t *testing.T, seed uint64, cluster Cluster, budget float64, play func(market)) {
 	t.Parallel()
 	w := newWorld(seed, nil)
 	if w.workLimit, w.bank = 1<<40, (&bank{w: w}); *trace {
 		w.trace = os.Stdout
 	}
 	w.judge(func() {
-		w.build(Cluster{Nodes: nodes, Routers: 4, Ceiling: 500}, usualPolicy)
+		w.build(cluster, usualPolicy)
 		w.faults = &faults{w: w}
 		w.runFor(2 * reportEvery)
 		for _, name := range []string{"pools", "players"} {

@@ -43,7 +43,7 @@ func TestAFilterOfContainsIsAnsweredInTimeAndHoldsUpNobody(t *testing.T) {
 func TestALongFilterOnManySmallItemsIsAnsweredInTime(t *testing.T) {
 	d := startDoor(t, Config{}, func(*Server) {})
 	d.with(func() {
-		d.pageUnits = 125 // as at the default ceiling
+		d.pageUnits = 125 // as at a ceiling of 500
 		for i := range 90_000 {
 			pk := item.String(strconv.FormatInt(int64(i), 36))
 			body, _ := (&wire.Write{Kind: wire.Write_PUT, Item: item.Item{}.With(item.Attribute{Name: "pk", Value: pk})}).MarshalVT()

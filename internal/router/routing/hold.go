@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxHeld is what one router keeps for one leaderless partition: the slowest
-	// failover's worth at five times the default ceiling, were it the only router.
+	// failover's worth at 2,500 requests a second, were it the only router.
 	maxHeld = 4096
 
 	// Probes are spaced by up to a quarter of the time waited so far, within these bounds: a split's
