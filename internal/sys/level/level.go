@@ -40,6 +40,8 @@ const (
 	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
 	Reservations  Level = 5 // a transaction's hot item is admitted before its other items are locked
 
+	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
+
 	latest Level = 5
 )
 
@@ -63,6 +65,9 @@ var introduced = map[Level][]string{
 
 		// Transactions on a hot item.
 		"Step.RESERVE", "Step.reservation", "Step.would_reserve",
+		// History.
+		"Settings.history", "PartitionState.timestamp_us", "PartitionState.history", "Command.least_us", "Command.tick", "WriteCommand.after_us",
+		"Change.records", "Change.patches", "SweepCommand.trim", "SweptItem.patches", "Request.HISTORY", "PartitionStatus.history_bytes",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
