@@ -50,6 +50,7 @@ wrong answers don't suffer from that. Latencies do.
 - [feeding-indexes](feeding-indexes.md): how changes reach a global index, why it never goes back, and who is refused when it falls behind
 - [transactions](transactions.md): two-phase commit that is decided at the hottest item, and why it is safe
 - [cancellations](cancellations.md): deciding a cancellation as a commit is decided, so that every retry gets the same reasons
+- [reservations](reservations.md): a transaction's hot item is admitted before its partners are locked
 - [change](change.md): what a leader logs of an item, for indexes, combined writes and transactions alike
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep

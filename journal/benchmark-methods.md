@@ -177,6 +177,7 @@ Each transaction moves gold from one item to others. After a run the table is sc
 | `latency` | 50 a second of each: `UpdateItem`s, transactions of two items in one partition, and transactions of two items in two partitions | The transactions' medians are at most 1.2 and 2.5 times the update's. |
 | `latency,100-items` and `latency,4-mb` | The same with the largest transactions, less often, and under a ceiling that is not reached | None is refused. |
 | `prize-pool` | About 5,000 players each pay into one item within 2 s, on a table that combines writes, through 50 clients that retry as the AWS SDK for Go does | Those of `crowd`. |
+| `hot-pool` | 250 players take turns to pay into one item, 2,500 times a second, on a table that doesn't combine writes. Throughout, they read and update their own items 500 times a second | The p99 of those reads and updates at most doubles. Most entries must fail. |
 
 To see whether a build has made calls for single items slower, run [`peak`](#peak) with each build as its `--binary`.
 

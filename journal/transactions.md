@@ -81,7 +81,7 @@ No attempt begins while its router knows that one of its items has no leader. A 
 | their time at p99, refusals included | 37 ms | 426 to 573 ms |
 | a write to the player's own item 2 ms later, at p99 | 38 to 39 ms | 4 to 38 ms |
 
-No bystander was refused under either. The last row is the price of this design: a player's item is locked for the 30 ms that a hot key's request may wait at its ceiling.
+No bystander was refused under either. The last row was the price of this design: a player's item was locked for the 30 ms that a hot key's request may wait at its ceiling. [Reservations](reservations.md) have since ended that.
 Alone, a transaction within a partition took 1.0 times as long as a write, and one across two took 2.0 times.
 
 ## Options that lost

@@ -140,9 +140,24 @@ Beside a router that keeps stalling, a crowd's own median wait was still 2.5 s f
 
 ## Writes that are in doubt
 
-In `heatsink bench failover`, some hot key's request [waits 4 s](../../docs/performance.md#failover). One cause, by reading: a write that was with the dead leader is in doubt, so its router can't pass a refusal on. The new leader refuses it as hot all the same, and the router sends it again until its deadline.
-`TestAHotKeysWriteThatIsInDoubtWaitsForItsTurn` shows the leader's half, and is marked as expected to fail.
+In `heatsink bench failover`, some hot key's request waited 4 s in every run. One cause, by reading: a write that was with the dead leader is in doubt, so its router can't pass a refusal on. The new leader refuses it as hot all the same, and the router sends it again until its deadline.
 
-We tried letting such a write wait, behind every bystander and ahead of hot keys. That test then passed, but the benchmark didn't improve. On five cores of a busy machine, hot keys' longest wait was 2.7, 3.6 and 4.5 s, against 2.4 and 4.0 s before. So the change was not kept.
+We tried letting such a write wait, behind every bystander and ahead of hot keys. A test of the leader's half then passed, but the benchmark didn't improve. On five cores of a busy machine, hot keys' longest wait was 2.7, 3.6 and 4.5 s, against 2.4 and 4.0 s before. So the change was not kept.
+
+**That was only half of the cause.** We logged every try of the slow writes on real processes. Each was refused as hot 5 to 14 times, and then mostly as busy until its deadline.
+Its client had meanwhile retried, and been throttled. The leader had logged a denial for that, and so had to refuse the first attempt for good. No rank could help. Release 0.2 had no denials, which is why its longest wait was 63 ms.
+
+The same denial is the way out. It stops any attempt that was sent before it, so it also stops this router's lost try. A router whose write is in doubt, and is refused as a hot key's, now makes the usual inquiry.
+If the leader has never seen the write, the refusal is true and is passed on. If it has, the write is sent again for its result. If the leader is too busy to say, the router asks again, since a 503 would be a lie. No node's code changed.
+
+| | before | after |
+|---|--:|--:|
+| Real processes: hot keys' longest wait, ms | 4,002 and 4,002 | 59, 81 and 107 |
+| The simulation, four seeds: the longest wait, ms | 4,000 | 41 to 71 |
+| Its writes that ended unknown, of 6,000 | 16 to 40 | 0 |
+
+The first row is from `bench failover --preset crash --budget 600 --ceiling 100 --hot-keys 6 --steady 0 --fault-at 5s --surge 10s --nodes 4 --routers 2`, on four cores of a busy machine. The others are from `TestAHotKeysWriteThatIsInDoubtIsSoonDecided`, which replaces the test of the leader's half.
+
+Two kinds of write still try until their deadline. One is an ordinary key's: it will most likely be served, and a denial could make its client's own retry wait a second. The other is a transaction's decision, whose locks can be released only once the attempt is void.
 
 **A lead, not traced.** Without that change, the build of that time refused 23 to 292 bystanders' requests in four of five short runs (`--preset crash --fault-at 6s`), from the surge's start. `82ef80ec` refused 8 in one run of four. With only the changes to package `heat` added, it refused none in three.

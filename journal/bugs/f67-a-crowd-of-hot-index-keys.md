@@ -43,9 +43,28 @@ A node takes 100 KiB for each index that is late at a limit.
 
 **Tests.** `TestACrowdOfHotIndexKeysCostsOnlyItself` plays the tester's script. `TestACrowdOfHotKeysGetsNoOtherWriterRefused` and `TestAnIndexWithNoHotKeyFallsOnlySoFarBehind` are quicker.
 
+## Announced keys
+
+The feed used to ignore announcements. `TestAnAnnouncedCrowdOfIndexKeysGetsNoOtherWriterRefused` has the tester's rates on six simulated nodes, with 600 announced keys. These figures are from 40 s of it, on two or three seeds.
+
+| | others refused, of about 2,000 | their entries' lag at p99 | the announced keys' longest lag |
+|---|--:|--:|--:|
+| As it was | 276 to 309 | 42 s | 60 s |
+| A: the index's leader admits announced keys as hot | 31 to 43 | 15 s | 69 s |
+| B: the table's leaders rank them above all others | 0 | 22 to 25 s | 38 s |
+| A and B | 0 | 7 to 15 s | 63 s |
+| B, and C: they are refused once half of the room is taken | 0 | 13 to 15 s | 19 s |
+| **A, B and C** | **0** | **14 ms** | 44 s |
+
+We had expected A and B to be enough. But a key with nothing waiting was always let in, so that a quiet one would be, and 600 keys on six nodes make 3,600 such changes. Quiet keys' changes probably waited behind those at each sender. An announced key needs no such benefit of the doubt.
+The last two rows are a trade, and we took the one in which hot keys pay. Their lag is uneven because each rests for a random time after a refusal.
+
+A table's leaders don't have the index's announcement, whose listed hashes differ from the table's. It could have gone into their settings, but every partition would then log up to 21 lists, under a new level.
+Instead a batch says which announcement its sender has, and a receipt that refuses something brings the right one. An index that keeps up sends none.
+
 ## What is open
 
-**F125.** Each node judges by its own writes, so it needs several of each hot key. In a model of one node, with the tester's rates:
+**F125**, for keys that aren't announced. Each node judges by its own writes, so it needs several of each hot key. In a model of one node, with the tester's rates:
 
 | hot keys | 1 node | 3 nodes | 9 nodes |
 |---|---|---|---|
@@ -53,4 +72,4 @@ A node takes 100 KiB for each index that is late at a limit.
 | 300 | 0 | 0 | 3% |
 | 600 | 0.5% | 7% | 25% |
 
-Those are the quiet keys' writes that are refused. A fix would count at the index's leader, which hears from all nodes and knows the announcements. `TestACrowdOfSlowKeysGetsNoOtherWriterRefused` is marked as expected to fail.
+Those are the quiet keys' writes that are refused. A fix would count at the index's leader, which hears from all nodes. `TestACrowdOfSlowKeysGetsNoOtherWriterRefused` is marked as expected to fail.

@@ -131,6 +131,25 @@ func TestAnIndexOverItsBudgetRefusesItsHottestFeedersFirst(t *testing.T) {
 	}
 }
 
+// The crowd's keys come only three times as often as the quiet ones, and each node sees a sixth of that.
+func TestAnAnnouncedCrowdOfIndexKeysGetsNoOtherWriterRefused(t *testing.T) {
+	got := playLeague(t, 4000, 200, 30*time.Second, func(l *league) {
+		w := l.w
+		event := wire.NewPreparation([][]byte{[]byte("cup-")}, nil, 0, w.wallMs()+time.Hour.Milliseconds())
+		_, err := w.control.UpdateTable(w.control.now(), &wire.TableUpdate{Name: l.table.name, PreparedTable: l.table.id, Preparation: event})
+		must(err)
+		w.runFor(2 * time.Second)
+		l.play("cup", 600, 1_000_000, 600)
+		l.play("quiet", 30, 1_000_000, 100)
+		l.play("new", 20, 1_000_000, 1_000_000)
+	})
+	wantServed(t, got["quiet"], 0.99, time.Second)
+	wantServed(t, got["new"], 0.99, time.Second)
+	if cup := got["cup"]; cup.served < 120*30 || cup.served > 200*(30+15) {
+		t.Errorf("want the rest of the budget served, and at most 15 s of it waiting: %v", cup)
+	}
+}
+
 func TestAnIndexOverItsBudgetSaysSo(t *testing.T) {
 	got := playLeague(t, 2000, 300, 20*time.Second, func(l *league) { l.play("cold", 1000, 1_000_000, 1_000_000) })
 	if ws := got["cold"]; ws.refused[wire.Refusal_TABLE_BUDGET] < (ws.sent-ws.served)*9/10 || ws.served > 300*(20+15) || ws.served < 270*20 {

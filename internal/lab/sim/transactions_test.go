@@ -244,7 +244,7 @@ func TestAHotItemCostsItsPlayersNothing(t *testing.T) {
 		m.w.runFor(length + requestTimeout)
 		m.wantAllDone("players' own writes", own, players)
 		gold, _ := m.gold(pool)
-		if t.Log("entries:", entries); gold != int64(entries.outcomes["DONE"]) || gold < 300 || own.quantile(0.99) > 50*ms {
+		if t.Log("entries:", entries); gold != int64(entries.outcomes["DONE"]) || gold < 300 || own.quantile(0.99) > 15*ms {
 			t.Errorf("the pool has %d. Want most of its ceiling used, and the players not held up", gold)
 		}
 	})

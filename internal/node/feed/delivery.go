@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"heatsink/internal/data/item"
@@ -24,7 +26,8 @@ type Delivery struct {
 	Batch *wire.FeedBatch
 
 	gate     *admission.Table
-	lot      uint32 // the most units of one ticket
+	event    *wire.Preparation // that is in force, or nil
+	lot      uint32            // the most units of one ticket
 	deadline time.Duration
 	wake     func()
 	payments []Payment
@@ -44,10 +47,13 @@ type Payment struct {
 }
 
 // NewDelivery takes a batch for a partition. It calls wake whenever Pay has more to do.
-func NewDelivery(now time.Duration, from string, b *wire.FeedBatch, st *wire.PartitionState, gate *admission.Table, wake func()) *Delivery {
+func NewDelivery(now time.Duration, dateMs int64, from string, b *wire.FeedBatch, st *wire.PartitionState, gate *admission.Table, wake func()) *Delivery {
 	const lotsPerSecond = 20 // at the least, so that no ticket needs tokens to be gathered for it
 	d := &Delivery{From: from, Batch: b, gate: gate, deadline: now + payPatience, wake: wake, payments: make([]Payment, len(b.Parts))}
 	d.lot = uint32(min(max(min(st.Settings.WriteBudget, st.Settings.Ceiling)/lotsPerSecond, 1), budget.ModestUnits))
+	if event := st.Settings.Preparation; event.InForce(dateMs) {
+		d.event = event
+	}
 	for i, part := range b.Parts {
 		p, bytes := &d.payments[i], len(part.Key)
 		p.d, p.part, p.paid, p.stopped = d, part, part.Credit, !st.Desc.Range().Contains(part.Hash)
@@ -71,6 +77,7 @@ func (d *Delivery) Pay(now time.Duration) (finished bool) {
 			timeout := max(d.deadline-now, time.Millisecond)
 			req := &wire.Request{Kind: wire.Request_WRITE, Hash: p.part.Hash, Key: p.part.Key, Units: min(p.price-p.paid, d.lot), TimeoutMs: uint32(timeout.Milliseconds())}
 			req.Noticed = p.part.Again && p.paid == p.part.Credit // or a key would grow hot by being refused
+			req.Announced = d.event.NamesKey(req.Hash, req.Key)
 			p.waiting = true
 			if decision := d.gate.Admit(now, &p.ticket, req); decision.Verdict != admission.Waiting {
 				p.settle(now, decision)
@@ -129,6 +136,15 @@ func (d *Delivery) Answers(applied *keyspace.Range) []*wire.FeedReceipt_Part {
 		}
 	}
 	return answers
+}
+
+// News returns the announcement that the sender lacks, or nil. It needs one only to choose whom to refuse, and so only once it has met a limit.
+func (d *Delivery) News() *wire.Preparation {
+	limited := func(p Payment) bool { return p.refusal.OverALimit() }
+	if d.Batch.AnnouncedMs == d.event.GetAnnouncedMs() || !slices.ContainsFunc(d.payments, limited) {
+		return nil
+	}
+	return cmp.Or(d.event, new(wire.Preparation))
 }
 
 // Refuse stops a Delivery that has yet to pay.

@@ -15,7 +15,9 @@ const (
 	rows, rowBits = 3, 13
 
 	// A key's rank rises by ranksPerDoubling each time that its count doubles.
-	ranks, ranksPerDoubling = 128, 8
+	// Announced keys have ranks of their own, above all those.
+	unannouncedRanks, ranksPerDoubling = 128, 8
+	ranks                              = 2 * unannouncedRanks
 
 	// A quiet key can reach chanceRanks by chance: it takes about five writes.
 	chanceRanks = 21
@@ -39,12 +41,15 @@ type demand struct {
 }
 
 // spares counts a write, and reports whether it is among those that fit, given how many ranks do.
-func (d *demand) spares(hash uint64, fitting int) bool {
+func (d *demand) spares(hash uint64, announced bool, fitting int) bool {
 	count := uint32(math.MaxUint32)
 	for row := range rows {
 		count = min(count, d.counts[row][hash>>(row*rowBits)%(1<<rowBits)].Add(oneWrite)-oneWrite)
 	}
-	rank := min(int(ranksPerDoubling*math.Log2(1+float64(count)/oneWrite)), ranks-1)
+	rank := min(int(ranksPerDoubling*math.Log2(1+float64(count)/oneWrite)), unannouncedRanks-1)
+	if announced {
+		rank += unannouncedRanks
+	}
 	d.latest[rank].Add(1)
 	return rank < fitting || rank == fitting && d.ration.Add(-1) >= 0
 }

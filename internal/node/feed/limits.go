@@ -45,8 +45,9 @@ func (a *average) add(now time.Duration, n int) { a.sum, a.at = a.read(now)+floa
 
 // limits decides which writes are refused for the sake of one index.
 type limits struct {
-	refused *refusals // nil if none are, or need be counted
-	demand  *demand   // nil unless a limit has lately made the index late
+	refused *refusals         // nil if none are, or need be counted
+	demand  *demand           // nil unless a limit has lately made the index late
+	event   *wire.Preparation // the index's, as of its last refusal; it may be nil
 
 	reviewAt        time.Duration
 	delivered       average
@@ -82,6 +83,8 @@ type refusals struct {
 	partitions  keyspace.Map[wire.Refusal]
 	demand      *demand
 	sparedRanks int
+	event       *wire.Preparation
+	crowded     bool // half of the room is taken, and the rest is kept from announced keys
 	// rations are the changes that each key with a long queue may yet take before the next review. A flood that was
 	// let in for all that time would come in pulses, each of which holds up the table's other writers.
 	rations map[string]*atomic.Int64
@@ -89,7 +92,8 @@ type refusals struct {
 
 func (r *refusals) of(key item.Key) wire.Refusal {
 	hash := r.seed.Hash(key)
-	spared := r.demand != nil && r.demand.spares(hash, r.sparedRanks)
+	announced := r.event.NamesKey(hash, key)
+	spared := r.demand != nil && r.demand.spares(hash, announced, r.sparedRanks)
 	if cause := r.keys[string(key)]; cause != 0 {
 		return cause
 	}
@@ -98,6 +102,8 @@ func (r *refusals) of(key item.Key) wire.Refusal {
 	}
 	if spared {
 		return 0
+	} else if announced && r.crowded {
+		return wire.Refusal_HOT_KEY
 	}
 	cause, _ := r.partitions.Get(hash)
 	return cmp.Or(r.lateKeys[string(key)], cause)
@@ -133,8 +139,10 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog, tablesInde
 	promptRoom := max(room, promptBytes/tablesIndexes)
 	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}, lateKeys: map[string]wire.Refusal{}, rations: map[string]*atomic.Int64{}}
 	r.sparedRanks = ls.reviewDemand(now, b, late)
-	r.demand = ls.demand
-	longestAllowed := 2 * shortQueue * (1 - ls.fullness(now, b, late.weight)) // from half full on, that is ever shorter
+	r.demand, r.event = ls.demand, ls.event
+	full := ls.fullness(now, b, late.weight)
+	r.crowded = r.demand != nil && full >= 0.5
+	longestAllowed := 2 * shortQueue * (1 - full) // from half full on, that is ever shorter
 	for _, l := range b.lanes {
 		switch o := b.outlets.at(l.hash); {
 		case l.bytes > max((promptRoom-b.bytes)/2, leastKeyBytes):

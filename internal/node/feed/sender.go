@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -113,6 +114,7 @@ func (x *sender) send(now time.Duration, o *outlet) bool {
 	f, desc := x.f, o.route.Desc
 	f.lastBatch++
 	batch := &wire.FeedBatch{Id: f.lastBatch, Source: f.table, Epoch: f.epoch, First: desc.First, Last: desc.Last, Generation: desc.Generation, Via: o.via}
+	batch.AnnouncedMs = x.limits.event.GetAnnouncedMs()
 	for _, c := range cargoes {
 		batch.Parts = append(batch.Parts, c.part)
 	}
@@ -157,6 +159,7 @@ func (x *sender) disown(fl *flight) {
 }
 
 func (x *sender) receive(now time.Duration, from string, r *wire.FeedReceipt) {
+	x.limits.event = cmp.Or(r.Preparation, x.limits.event)
 	if i := slices.IndexFunc(x.flights, func(fl *flight) bool { return fl.id == r.Id }); i >= 0 {
 		fl := x.flights[i]
 		x.flights = slices.Delete(x.flights, i, i+1)

@@ -63,7 +63,7 @@ func sendReceipt(s *server, to string, b *wire.FeedBatch, r *wire.FeedReceipt) {
 func (e *entries) add(from string, b *wire.FeedBatch) {
 	s, g := e.l.s, e.l.g
 	s.host.peers.noteRequest(s.now, g)
-	d := feed.NewDelivery(s.now, from, b, g.replica.State(), g.table.admission, func() { s.runQueue.add(g) })
+	d := feed.NewDelivery(s.now, s.host.localWallClock(), from, b, g.replica.State(), g.table.admission, func() { s.runQueue.add(g) })
 	switch {
 	case e.isStale(d):
 		e.turnAway(d)
@@ -97,7 +97,7 @@ func (e *entries) turnAway(deliveries ...*feed.Delivery) {
 }
 
 func (e *entries) answer(d *feed.Delivery, r *wire.FeedReceipt) {
-	r.Index, r.Epoch = e.l.g.name.Table, e.l.g.replica.State().GetFedEpoch()
+	r.Index, r.Epoch, r.Preparation = e.l.g.name.Table, e.l.g.replica.State().GetFedEpoch(), d.News()
 	sendReceipt(e.l.s, d.From, d.Batch, r)
 }
 

@@ -33,7 +33,8 @@ type FeedBatch struct {
 	Last          uint64                 `protobuf:"fixed64,5,opt,name=last,proto3" json:"last,omitempty"`
 	Generation    uint64                 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"` // likewise; if it is old, the receipt corrects it
 	Parts         []*FeedPart            `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
-	Via           string                 `protobuf:"bytes,70,opt,name=via,proto3" json:"via,omitempty"` // the node that passes it on, if any
+	Via           string                 `protobuf:"bytes,70,opt,name=via,proto3" json:"via,omitempty"`                                      // the node that passes it on, if any
+	AnnouncedMs   int64                  `protobuf:"varint,105,opt,name=announced_ms,json=announcedMs,proto3" json:"announced_ms,omitempty"` // of the index's Preparation that its sender has, or zero
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +123,13 @@ func (x *FeedBatch) GetVia() string {
 		return x.Via
 	}
 	return ""
+}
+
+func (x *FeedBatch) GetAnnouncedMs() int64 {
+	if x != nil {
+		return x.AnnouncedMs
+	}
+	return 0
 }
 
 // A FeedPart has the changes under one partition key of the index, oldest first.
@@ -341,6 +349,7 @@ type FeedReceipt struct {
 	Routes        []*Route               `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
 	RestNs        int64                  `protobuf:"varint,6,opt,name=rest_ns,json=restNs,proto3" json:"rest_ns,omitempty"` // for how long the node's budget for background work wants backfills to pause
 	Via           string                 `protobuf:"bytes,70,opt,name=via,proto3" json:"via,omitempty"`                     // as in the batch
+	Preparation   *Preparation           `protobuf:"bytes,105,opt,name=preparation,proto3" json:"preparation,omitempty"`    // with a refusal, if the batch named another: the one that is in force, which is empty if none is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +433,13 @@ func (x *FeedReceipt) GetVia() string {
 	return ""
 }
 
+func (x *FeedReceipt) GetPreparation() *Preparation {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
+}
+
 type FeedReceipt_Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Taken         uint32                 `protobuf:"varint,1,opt,name=taken,proto3" json:"taken,omitempty"`                              // so many of its first changes have been applied, and the others never will be
@@ -489,7 +505,7 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\rrequest.proto\"\xd2\x01\n" +
+	"feed.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\"\xf5\x01\n" +
 	"\tFeedBatch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x12\x14\n" +
@@ -500,7 +516,8 @@ const file_feed_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12+\n" +
 	"\x05parts\x18\a \x03(\v2\x15.heatsink.v1.FeedPartR\x05parts\x12\x10\n" +
-	"\x03via\x18F \x01(\tR\x03via\"\x91\x01\n" +
+	"\x03via\x18F \x01(\tR\x03via\x12!\n" +
+	"\fannounced_ms\x18i \x01(\x03R\vannouncedMs\"\x91\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
@@ -517,7 +534,7 @@ const file_feed_proto_rawDesc = "" +
 	"FeedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12/\n" +
-	"\x06change\x18\x03 \x01(\v2\x17.heatsink.v1.FeedChangeR\x06change\"\xbb\x02\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.heatsink.v1.FeedChangeR\x06change\"\xf7\x02\n" +
 	"\vFeedReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x06R\x05index\x12\x14\n" +
@@ -525,7 +542,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x03(\v2\x1d.heatsink.v1.FeedReceipt.PartR\x05parts\x12*\n" +
 	"\x06routes\x18\x05 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x17\n" +
 	"\arest_ns\x18\x06 \x01(\x03R\x06restNs\x12\x10\n" +
-	"\x03via\x18F \x01(\tR\x03via\x1ad\n" +
+	"\x03via\x18F \x01(\tR\x03via\x12:\n" +
+	"\vpreparation\x18i \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x1ad\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05taken\x18\x01 \x01(\rR\x05taken\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12.\n" +
@@ -552,7 +570,8 @@ var file_feed_proto_goTypes = []any{
 	(*FeedReceipt)(nil),      // 4: heatsink.v1.FeedReceipt
 	(*FeedReceipt_Part)(nil), // 5: heatsink.v1.FeedReceipt.Part
 	(*Route)(nil),            // 6: heatsink.v1.Route
-	(Refusal)(0),             // 7: heatsink.v1.Refusal
+	(*Preparation)(nil),      // 7: heatsink.v1.Preparation
+	(Refusal)(0),             // 8: heatsink.v1.Refusal
 }
 var file_feed_proto_depIdxs = []int32{
 	1, // 0: heatsink.v1.FeedBatch.parts:type_name -> heatsink.v1.FeedPart
@@ -560,12 +579,13 @@ var file_feed_proto_depIdxs = []int32{
 	2, // 2: heatsink.v1.FeedRecord.change:type_name -> heatsink.v1.FeedChange
 	5, // 3: heatsink.v1.FeedReceipt.parts:type_name -> heatsink.v1.FeedReceipt.Part
 	6, // 4: heatsink.v1.FeedReceipt.routes:type_name -> heatsink.v1.Route
-	7, // 5: heatsink.v1.FeedReceipt.Part.refusal:type_name -> heatsink.v1.Refusal
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 5: heatsink.v1.FeedReceipt.preparation:type_name -> heatsink.v1.Preparation
+	8, // 6: heatsink.v1.FeedReceipt.Part.refusal:type_name -> heatsink.v1.Refusal
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -574,6 +594,7 @@ func file_feed_proto_init() {
 		return
 	}
 	file_admission_proto_init()
+	file_partition_proto_init()
 	file_request_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

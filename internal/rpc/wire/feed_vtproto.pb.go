@@ -32,6 +32,7 @@ func (m *FeedBatch) CloneVT() *FeedBatch {
 	r.Last = m.Last
 	r.Generation = m.Generation
 	r.Via = m.Via
+	r.AnnouncedMs = m.AnnouncedMs
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*FeedPart, len(rhs))
 		for k, v := range rhs {
@@ -165,6 +166,7 @@ func (m *FeedReceipt) CloneVT() *FeedReceipt {
 	r.Epoch = m.Epoch
 	r.RestNs = m.RestNs
 	r.Via = m.Via
+	r.Preparation = m.Preparation.CloneVT()
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*FeedReceipt_Part, len(rhs))
 		for k, v := range rhs {
@@ -232,6 +234,9 @@ func (this *FeedBatch) EqualVT(that *FeedBatch) bool {
 		}
 	}
 	if this.Via != that.Via {
+		return false
+	}
+	if this.AnnouncedMs != that.AnnouncedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -422,6 +427,9 @@ func (this *FeedReceipt) EqualVT(that *FeedReceipt) bool {
 	if this.Via != that.Via {
 		return false
 	}
+	if !this.Preparation.EqualVT(that.Preparation) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -461,6 +469,13 @@ func (m *FeedBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnnouncedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Via) > 0 {
 		i -= len(m.Via)
@@ -786,6 +801,18 @@ func (m *FeedReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Preparation != nil {
+		size, err := m.Preparation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.Via) > 0 {
 		i -= len(m.Via)
 		copy(dAtA[i:], m.Via)
@@ -877,6 +904,9 @@ func (m *FeedBatch) SizeVT() (n int) {
 	l = len(m.Via)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AnnouncedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnnouncedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1008,6 +1038,10 @@ func (m *FeedReceipt) SizeVT() (n int) {
 	}
 	l = len(m.Via)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Preparation != nil {
+		l = m.Preparation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1187,6 +1221,25 @@ func (m *FeedBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Via = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedMs", wireType)
+			}
+			m.AnnouncedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1974,6 +2027,42 @@ func (m *FeedReceipt) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Via = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 105:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Preparation == nil {
+				m.Preparation = &Preparation{}
+			}
+			if err := m.Preparation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

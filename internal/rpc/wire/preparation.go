@@ -23,16 +23,26 @@ func NewPreparation(prefixes [][]byte, hashes []uint64, fromMs, untilMs int64) *
 	return p
 }
 
-// Names reports whether the event is under way at this date, and names the request's key. That takes two binary searches.
+// InForce reports whether the event is under way at this date. It accepts nil.
+func (p *Preparation) InForce(dateMs int64) bool {
+	return p != nil && p.FromMs <= dateMs && dateMs < p.UntilMs
+}
+
+// Names reports whether the event is in force, and names the request's key.
 func (p *Preparation) Names(dateMs int64, req *Request) bool {
-	if dateMs < p.FromMs || dateMs >= p.UntilMs || req.Kind == Request_SCAN || len(req.Key) == 0 {
+	return p.InForce(dateMs) && req.Kind != Request_SCAN && p.NamesKey(req.Hash, req.Key)
+}
+
+// NamesKey takes two binary searches. It accepts nil.
+func (p *Preparation) NamesKey(hash uint64, encoded item.Key) bool {
+	if p == nil || len(encoded) == 0 {
 		return false
 	}
-	if _, listed := slices.BinarySearch(p.Hashes, req.Hash); listed {
+	if _, listed := slices.BinarySearch(p.Hashes, hash); listed {
 		return true
 	}
 	// No prefix begins with another, so only the last one that doesn't sort after the key can match.
-	key, _ := item.Key(req.Key).Values()
+	key, _ := encoded.Values()
 	i, equal := slices.BinarySearchFunc(p.Prefixes, key.Bytes(), bytes.Compare)
 	return equal || i > 0 && bytes.HasPrefix(key.Bytes(), p.Prefixes[i-1])
 }

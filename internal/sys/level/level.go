@@ -63,6 +63,9 @@ var introduced = map[Level][]string{
 
 		"Minute.omitted_by_table",
 
+		// An index's announced keys, which need no gate: nothing of them is stored, and release 0.4 does without.
+		"FeedBatch.announced_ms", "FeedReceipt.preparation",
+
 		// Transactions on a hot item.
 		"Step.RESERVE", "Step.reservation", "Step.would_reserve",
 		// History.
