@@ -36,7 +36,7 @@ var pure = [][]string{
 	{"sys/invariant", "sys/level", "data/keyspace", "data/item", "data/index", "data/expr", "node/store", "node/store/cached", "rpc/wire", "rpc/latecopy", "rpc/history"},
 	{"fairness/queue", "rpc/liveness", "rpc/outbox", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "fairness/traffic", "control/placement"},
 	{"node/lineage", "node/merge", "node/replica", "node/incarnation", "node/peers", "node/background", "node/partition", "node/feed"},
-	{"node/shard", "node/intake", "router/routing", "control/controller"},
+	{"node/shard", "node/intake", "router/routing", "router/stream", "control/controller"},
 }
 
 var (

@@ -15,8 +15,8 @@ func (ts *tables) KnownIndex(hiddenName string) dynamo.Table {
 	return ts.lookUp([]byte(hiddenName), true)
 }
 
-// GlobalIndexes implements dynamo.Table.
-func (t *table) GlobalIndexes() []*wire.GlobalIndex { return t.latest.Load().GlobalIndexes }
+// Latest implements dynamo.Table.
+func (t *table) Latest() *wire.Table { return t.latest.Load() }
 
 // loadIndexes reports whether all the table's indexes that are ready are now known.
 func (ts *tables) loadIndexes(ctx context.Context, owner *wire.Table) bool {

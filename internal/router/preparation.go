@@ -18,7 +18,7 @@ func (t *table) markIfAnnounced(req *wire.Request) {
 	req.Announced = event != nil && event.Names(t.date().UnixMilli(), req)
 }
 
-// heardOfChange fetches a table's new preparation or indexes now, since control may be down when they are wanted.
+// heardOfChange fetches a table's new preparation, indexes or streams now, since control may be down when they are wanted.
 func (ts *tables) heardOfChange(change *wire.TableChange) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -29,7 +29,8 @@ func (ts *tables) heardOfChange(change *wire.TableChange) {
 	if t == nil {
 		return
 	}
-	if known := t.latest.Load(); known.Preparation.Digest() != change.Preparation || wire.IndexesDigest(known.GlobalIndexes) != change.GlobalIndexes {
+	if known := t.latest.Load(); known.Preparation.Digest() != change.Preparation || wire.IndexesDigest(known.GlobalIndexes) != change.GlobalIndexes ||
+		known.Streams.Digest() != change.Streams {
 		ts.recheckSoon(t)
 	}
 }

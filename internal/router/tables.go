@@ -63,7 +63,7 @@ type table struct {
 	counter *traffic.Counter
 	earlier atomic.Pointer[wire.EarlierWrites]
 
-	latest atomic.Pointer[wire.Table] // for its preparation and its global indexes, which change
+	latest atomic.Pointer[wire.Table] // for its preparation, global indexes and streams, which change
 	date   func() time.Time
 
 	// doubted is set when its deletion could have been missed. It is served meanwhile: its

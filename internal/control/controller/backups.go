@@ -27,6 +27,7 @@ type Backups struct {
 
 	tables    *tableSet
 	lifecycle *lifecycle
+	streams   *streams
 	earlier   *earlierWrites
 	levels    *Levels
 	log       *slog.Logger
@@ -207,6 +208,7 @@ func (b *Backups) Finish(done *wire.BackupJob) {
 		if meta.Restore.AllSettings { // no sooner: nothing may expire from a table that isn't whole, and deleting it is how a restore is given up
 			was := done.Backup.Table
 			meta.TtlAttribute, meta.DeletionProtection = was.TtlAttribute, meta.DeletionProtection || was.DeletionProtection
+			b.streams.restore(t, meta, was)
 		}
 		meta.Restore.Stage, meta.Restore.Source = wire.Restore_OPENING, nil
 		b.lifecycle.revise(t, meta)

@@ -79,6 +79,7 @@ type Controller struct {
 	credit        *splitCredit
 	merger        *merger
 	preparations  *preparations
+	streams       *streams
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
@@ -120,9 +121,11 @@ func newController(cfg Config) *Controller {
 		policy: cfg.Policy, founding: cfg.Founding, random: cfg.Rand, directories: s.directories,
 		tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
 	}
+	s.streams = &streams{kept: map[*table]struct{}{}, policy: cfg.Policy, date: s.date, uptime: &s.uptime, levels: s.Levels, tables: s.tables, lifecycle: s.lifecycle}
+	s.lifecycle.streamsArrived = s.streams.arrived
 	s.Losses = &Losses{
 		date: s.date, tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, out: s.out,
-		processes: s.processes, lifecycle: s.lifecycle,
+		processes: s.processes, lifecycle: s.lifecycle, streams: s.streams,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
@@ -131,7 +134,7 @@ func newController(cfg Config) *Controller {
 		merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
 	}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
-	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
+	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, streams: s.streams, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
 	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), cuts: cuts, backups: s.Backups, tables: s.tables, levels: s.Levels, out: s.out}
 	s.BackupCuts = &BackupCuts{keepers: map[*partition]bool{}, numbers: cuts, backups: s.Backups, sets: s.BackupSets, tables: s.tables, out: s.out}
@@ -216,6 +219,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.Revocations.review()
 	s.Escrow.review(now)
 	s.indexes.review(now)
+	s.streams.review(now)
 	s.leftovers.review(now)
 	s.Limits.review(now)
 	s.recordOutages(now)
@@ -235,6 +239,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
+	s.streams.consider(t)
 	s.indexes.consider(t)
 }
 

@@ -40,6 +40,7 @@
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - preparations: the events that owners have announced, and the next step toward spreading their keys.
+//   - streams: the tables that have streams, whose eras it begins and forgets.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
 //
 // Backups, in backup*.go.

@@ -18,6 +18,7 @@ type Losses struct {
 	partitions  *partitionMap
 	directories *directories
 	processes   *processSet
+	streams     *streams
 	lifecycle   *lifecycle
 	out         *outbox
 }

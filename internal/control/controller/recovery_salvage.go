@@ -139,6 +139,12 @@ func (s *Losses) salvage(now time.Duration, p *partition, approved approvals) er
 	if err != nil {
 		return err
 	}
+	if !p.eraLeft {
+		s.streams.breakOff(p.table)
+		for other := range approved {
+			other.eraLeft = other.eraLeft || other.table == p.table
+		}
+	}
 	lost, generation := s.lostAround(now, p, survivor.Store, approved)
 	neighbours, theirs := s.neighbours(now, p, survivor.Store, approved)
 	order := &wire.Salvage{

@@ -81,6 +81,9 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	if err := s.mayCreate(now, meta); err != nil {
 		return nil, err
 	}
+	if err := s.streams.conceive(now, meta); err != nil {
+		return nil, err
+	}
 	t := s.lifecycle.newTable(meta)
 	if err := s.indexes.admit(now, meta.CreatedBy, t, meta, request.Bytes); err != nil {
 		return nil, err
@@ -89,6 +92,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 		s.Levels.review(now)
 	}
 	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
+	s.streams.consider(t)
 	return s.tables.describe(t), nil
 }
 
@@ -158,6 +162,9 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	apply(update, meta)
 	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
 	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta), requireForImport(now, s.Levels, meta)); err != nil {
+		return nil, err
+	}
+	if err := s.streams.apply(now, update.Stream, t, meta); err != nil {
 		return nil, err
 	}
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {

@@ -36,10 +36,14 @@ func describedIn(settings *wire.Settings) *wire.Table {
 // described reports whether the table's settings describe it as it is now.
 func (t *table) described() bool { return logged(t.Table).EqualVT(describedIn(t.Settings)) }
 
+func (l *lifecycle) nextVersion(last *wire.Settings) uint64 {
+	return max(last.GetVersion(), l.founding<<versionShift) + 1
+}
+
 // record returns the next version of a table's settings. Fields that this release doesn't know are passed on.
 func (l *lifecycle) record(last *wire.Settings, meta *wire.Table) *wire.Settings {
 	next := l.policy.settings(meta)
-	next.Version = max(last.GetVersion(), l.founding<<versionShift) + 1
+	next.Version = l.nextVersion(last)
 	next.Description, _ = logged(meta).MarshalVT() // generated code, which can't fail
 	next.ProtoReflect().SetUnknown(last.ProtoReflect().GetUnknown())
 	return next
@@ -47,9 +51,14 @@ func (l *lifecycle) record(last *wire.Settings, meta *wire.Table) *wire.Settings
 
 // wellFormed reports whether control could have issued these settings for the table, so that it may rely on their shape.
 func wellFormed(settings *wire.Settings, meta *wire.Table, id uint64) bool {
-	return meta.GetId() == id && wellNamed(meta) && !slices.ContainsFunc(meta.GlobalIndexes, malformedIndex) && meta.PartitionKey != nil && meta.Billing != nil &&
+	return meta.GetId() == id && wellNamed(meta) && !slices.ContainsFunc(meta.GlobalIndexes, malformedIndex) &&
+		!slices.ContainsFunc(meta.Streams.GetAll(), malformedStream) && meta.PartitionKey != nil && meta.Billing != nil &&
 		settings.Version < maxVersion && settings.Ceiling > 0 && settings.SplitBytes > 0 &&
 		max(settings.ReadBudget, settings.WriteBudget) <= maxBudget && (meta.Restore != nil || !settings.Restoring)
+}
+
+func malformedStream(s *wire.Stream) bool {
+	return len(s.Eras) == 0 || slices.ContainsFunc(s.Eras, func(e *wire.Era) bool { return e.Shards == 0 || e.Shards > MaxPartitions })
 }
 
 func malformedIndex(g *wire.GlobalIndex) bool {

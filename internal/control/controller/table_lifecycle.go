@@ -33,6 +33,7 @@ type progress struct {
 	listingSince      time.Duration // when it was first asked for them
 	unsalvaged        string        // why the last order to salvage it failed
 	chosen            *choice       // if it is lost
+	eraLeft           bool          // since it was lost, its table has begun an era for it to be salvaged into
 	tries             int
 	notBefore         time.Duration
 }
@@ -62,6 +63,8 @@ type lifecycle struct {
 	out         *outbox
 	escrow      safekeeping
 	advanced    func(*table) // hears of each table that has been looked at, or is gone
+
+	streamsArrived func(time.Duration, *table) // hears of each table with streams that becomes ACTIVE
 }
 
 // newTable returns a table that has yet to be placed.
@@ -226,7 +229,9 @@ func (l *lifecycle) activate(now time.Duration, t *table) {
 		if restore := t.Table.Restore; restore.GetStage() == wire.Restore_OPENING && !t.Settings.Restoring {
 			restore.Stage = wire.Restore_DONE
 		}
-		l.tables.save(t)
+		if l.tables.save(t); t.Table.Streams != nil {
+			l.streamsArrived(now, t)
+		}
 	}
 	l.settle(t)
 }

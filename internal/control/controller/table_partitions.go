@@ -146,7 +146,7 @@ func (m *partitionMap) renew(now time.Duration, p *partition, desc *wire.Descrip
 	if before, ok := p.table.partitions.Get(p.span.First - 1); ok && p.span.First > desc.First && before.route.Desc.Generation == desc.Generation {
 		p = m.join(now, before, p)
 	}
-	p.granting, p.invited, p.chosen = 0, nil, nil
+	p.granting, p.invited, p.chosen, p.eraLeft = 0, nil, nil, false
 	m.out.put(partitionKey(p.id()), desc)
 	return p
 }

@@ -80,7 +80,7 @@ func (t *table) load() (sum float32) {
 func (t *table) change() change {
 	return change{cursor: t.Changed, table: &wire.TableChange{
 		Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted, MapVersion: t.Table.MapVersion,
-		Preparation: t.Table.Preparation.Digest(), GlobalIndexes: wire.IndexesDigest(t.Table.GlobalIndexes),
+		Preparation: t.Table.Preparation.Digest(), GlobalIndexes: wire.IndexesDigest(t.Table.GlobalIndexes), Streams: t.Table.Streams.Digest(),
 	}}
 }
 
@@ -262,6 +262,9 @@ func (ts *tableSet) list(request *wire.ListTablesRequest) *wire.TableList {
 	}
 	for _, name := range names {
 		if ts.byName[name].Table.Hidden() || !strings.Contains(name, request.Containing) || len(viewer.Tables) > 0 && !viewer.Covers(name) {
+			continue
+		}
+		if request.WithStreams && len(ts.byName[name].Table.Streams.GetAll()) == 0 {
 			continue
 		}
 		if list.More = len(list.Tables) == limit; list.More {

@@ -44,6 +44,9 @@ const (
 	maxTags, maxTagKey, maxTagValue = 50, 128, 256
 )
 
+// numberTags has the most that each tag whose value is a number may be.
+var numberTags = map[string]int{partitionsTag: MaxPartitions, wire.StreamShardsTag: MaxPartitions, wire.StreamHoursTag: maxStreamHours}
+
 var validName = regexp.MustCompile(`^[\w.-]{3,255}$`)
 
 // wellNamed reports whether the table has a name that a client may give, or is hidden and has the name that follows from one.
@@ -71,6 +74,7 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		SplitBytes:    p.SplitBytes,
 		TtlAttribute:  t.TtlAttribute,
 		Deleted:       t.Status == wire.Table_DELETING,
+		History:       historySettings(t),
 		Restoring:     t.Restore != nil && t.Restore.Stage == wire.Restore_LOADING,
 	}
 }
@@ -115,16 +119,17 @@ func checkTag(key, value string) error {
 	switch {
 	case key == "" || utf8.RuneCountInString(key) > maxTagKey || utf8.RuneCountInString(value) > maxTagValue:
 		return invalid("a tag needs a key of 1 to %d characters, and a value of at most %d", maxTagKey, maxTagValue)
-	case key == partitionsTag:
-		if n, err := strconv.Atoi(value); err != nil || n < 1 || n > MaxPartitions {
-			return invalid("the tag %s must be a number from 1 to %d, not %q", key, MaxPartitions, value)
+	case numberTags[key] > 0:
+		if n, err := strconv.Atoi(value); err != nil || n < 1 || n > numberTags[key] {
+			return invalid("the tag %s must be a number from 1 to %d, not %q", key, numberTags[key], value)
 		}
 	case key == reshapeTag || key == shareReadsTag || key == combineWritesTag:
 		if value != "on" && value != "off" {
 			return invalid("the tag %s must be on or off, not %q", key, value)
 		}
 	case strings.HasPrefix(key, ownTagPrefix) && !wire.IsImportTag(key):
-		return invalid("unknown tag %s: Heatsink's own are %s, %s, %s and %s", key, partitionsTag, reshapeTag, shareReadsTag, combineWritesTag)
+		return invalid("unknown tag %s: Heatsink's own are %s, %s, %s, %s, %s and %s",
+			key, partitionsTag, reshapeTag, shareReadsTag, combineWritesTag, wire.StreamHoursTag, wire.StreamShardsTag)
 	}
 	return nil
 }

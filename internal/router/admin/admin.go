@@ -1,4 +1,4 @@
-// Package admin holds the calls that manage tables, backups, partitions, nodes and access keys: DynamoDB's, and Heatsink's own.
+// Package admin holds the calls that manage tables, streams, backups, partitions, nodes and access keys: DynamoDB's, and Heatsink's own.
 //
 // Each reaches a function here through [dynamo.Handle], which has checked its signature and its caller's rights. Control
 // decides nearly all of them, so most of the work is to translate. The exception is a split (split.go), which needs no control.
@@ -9,6 +9,7 @@ import "heatsink/internal/router/dynamo"
 // AddCalls adds the calls to a front door.
 func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
 	tableCalls{backend}.addTo(door)
+	streamCalls{backend}.addTo(door)
 	backupCalls{backend}.addTo(door)
 	backupSetCalls{backend}.addTo(door)
 	operatorCalls{backend}.addTo(door)

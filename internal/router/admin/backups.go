@@ -159,6 +159,9 @@ func backupDescription(backup *wire.Backup, err error) (any, error) {
 	if len(backup.Table.Indexes) > 0 {
 		features["LocalSecondaryIndexes"] = request.Definitions(backup.Table)
 	}
+	if specification, enabled := table["StreamSpecification"]; enabled {
+		features["StreamDescription"] = specification
+	}
 	var globals []request.GlobalIndex
 	for _, g := range backup.Table.GlobalIndexes {
 		globals = append(globals, request.GlobalDefinition(g))

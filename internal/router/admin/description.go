@@ -40,6 +40,7 @@ func description(table *wire.Table) object {
 	}
 	d["BillingModeSummary"] = object{"BillingMode": mode}
 	describeBudgets(d, table)
+	describeStreams(d, table)
 	return d
 }
 

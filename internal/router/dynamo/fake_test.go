@@ -150,7 +150,7 @@ func (controlDown) Invoke(context.Context, string, any, any, ...grpc.CallOption)
 
 func (t *fakeTable) Meta() *wire.Table { return t.meta }
 
-func (t *fakeTable) GlobalIndexes() []*wire.GlobalIndex { return t.meta.GlobalIndexes }
+func (t *fakeTable) Latest() *wire.Table { return t.meta }
 
 func (t *fakeTable) EarlierWrites() *wire.EarlierWrites { return t.earlier }
 

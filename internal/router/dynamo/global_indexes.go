@@ -83,7 +83,7 @@ func holdBack(c *call, parts []*part, misfit *entry) {
 
 // globalIndexes returns those that the table's leaders check items against, as far as the router knows.
 func (t *table) globalIndexes() (indexes []index.Index) {
-	for _, g := range t.GlobalIndexes() {
+	for _, g := range t.Latest().GlobalIndexes {
 		if g.Stage != wire.GlobalIndex_DROPPING {
 			indexes = append(indexes, g.Definition.On(t.schema))
 		}

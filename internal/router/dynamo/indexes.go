@@ -80,7 +80,7 @@ func (p price) appendParts(out []byte, t *table) []byte {
 		member(of.Definition.Name, own)
 		own = 0
 	}
-	for _, g := range t.GlobalIndexes() {
+	for _, g := range t.Latest().GlobalIndexes {
 		if units := p.ofGlobal(g.Table); units > 0 {
 			member(g.Definition.Name, units)
 		}

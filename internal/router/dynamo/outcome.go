@@ -59,6 +59,7 @@ const (
 	kindInUse               = ofDynamoDB + "ResourceInUseException"
 	kindCollectionFull      = ofDynamoDB + "ItemCollectionSizeLimitExceededException"
 	kindLimitExceeded       = ofDynamoDB + "LimitExceededException"
+	kindTrimmed             = ofDynamoDB + "TrimmedDataAccessException"
 	kindValidation          = "com.amazon.coral.validate#ValidationException"
 	kindSerialization       = ofService + "SerializationException"
 	kindUnknownOperation    = ofService + "UnknownOperationException"

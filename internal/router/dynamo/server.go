@@ -177,6 +177,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		r.answer = func(c *call) error { return c.forItems(answer) }
 		s.route(dynamoDB+name, r)
 	}
+	s.route(Streams+"GetRecords", route{answer: s.getRecords, needs: Read})
 	return s, nil
 }
 

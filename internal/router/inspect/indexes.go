@@ -79,7 +79,7 @@ func showSurveyed(t *wire.Table, statuses []*wire.PartitionStatus) []Index {
 // surveyedLags takes those of the global indexes from the leaders too, so they can be seen with control down.
 func surveyedLags(t dynamo.Table, statuses []*wire.PartitionStatus) []Lag {
 	shown := []Lag{}
-	for _, g := range t.GlobalIndexes() {
+	for _, g := range t.Latest().GlobalIndexes {
 		if !g.Fed() {
 			continue
 		}

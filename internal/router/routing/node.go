@@ -246,7 +246,7 @@ func (n *node) sparePlaces(c *call) int {
 
 // announce has the next batch tell of a call that must wait, unless it tells of so many already. It causes no batch of its own, and accepts a nil stream.
 func (s *Stream) announce(c *call, most int) {
-	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && c.req.PageStep == wire.PageStep_FIRST_READ && len(s.notices) < most {
+	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && c.req.Kind != wire.Request_HISTORY && c.req.PageStep == wire.PageStep_FIRST_READ && len(s.notices) < most {
 		n := &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units}
 		if c.req.Kind == wire.Request_GET {
 			n.BatchItems = c.req.BatchItems

@@ -8,6 +8,12 @@ const (
 	CombineWritesTag = "heatsink:combine-writes"
 )
 
+// The tags that say for how long a table's stream keeps its records, and how many shards the next one is to have.
+const (
+	StreamHoursTag  = "heatsink:stream-hours"
+	StreamShardsTag = "heatsink:stream-shards"
+)
+
 // The keys of the tags that a table has until its import ends begin with these. Package importer says what they hold.
 const (
 	ImportSourceTag = "heatsink:import:"

@@ -66,6 +66,9 @@ var introduced = map[Level][]string{
 		"Settings.history", "PartitionState.timestamp_us", "PartitionState.history", "Command.least_us", "Command.tick", "WriteCommand.after_us",
 		"Change.records", "Change.patches", "SweepCommand.trim", "SweptItem.patches", "Request.HISTORY", "PartitionStatus.history_bytes",
 
+		// Streams.
+		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
+
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},

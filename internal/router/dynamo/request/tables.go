@@ -137,12 +137,9 @@ type settings struct {
 	ProvisionedThroughput     *ProvisionedThroughput
 	OnDemandThroughput        *OnDemandThroughput
 	DeletionProtectionEnabled *bool
+	StreamSpecification       *StreamSpecification
 
 	// Tools send these even to say that they want none of it.
-	StreamSpecification struct {
-		StreamEnabled  bool
-		StreamViewType string
-	}
 	SSESpecification struct {
 		Enabled                 bool
 		SSEType, KMSMasterKeyId string
@@ -155,6 +152,7 @@ func (s *settings) constrain(broken *violations) {
 		broken.enum("BillingMode", s.BillingMode, []string{Provisioned, PayPerRequest})
 	}
 	s.ProvisionedThroughput.constrain(broken, "")
+	s.StreamSpecification.constrain(broken)
 }
 
 func (t *ProvisionedThroughput) constrain(broken *violations, path string) {
@@ -166,16 +164,12 @@ func (t *ProvisionedThroughput) constrain(broken *violations, path string) {
 
 func (s *settings) supported() error {
 	switch {
-	case s.StreamSpecification.StreamEnabled:
-		return Unsupported("streams (StreamSpecification)")
-	case s.StreamSpecification.StreamViewType != "":
-		return item.BadParameter("Table is being created with a stream disabled, UpdateViewType should not be specified")
 	case s.SSESpecification.Enabled || s.SSESpecification.SSEType != "" || s.SSESpecification.KMSMasterKeyId != "":
 		return Unsupported("encryption at rest (SSESpecification)")
 	case s.TableClass != "" && s.TableClass != "STANDARD":
 		return Unsupported("the TableClass " + s.TableClass)
 	}
-	return nil
+	return s.StreamSpecification.check()
 }
 
 // billing applies the settings to what a table had, which is nil for a new one.
@@ -265,6 +259,9 @@ func (r *CreateTable) Build() (*wire.Table, error) {
 	if len(r.AttributeDefinitions) != len(AttributeDefinitions(table)) {
 		return nil, item.BadParameter("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
 	}
+	if change := r.StreamSpecification.change(); change.GetEnable() {
+		table.Streams = &wire.Streams{All: []*wire.Stream{{View: change.View}}}
+	}
 	table.Tags, err = Tags(r.Tags)
 	return table, err
 }
@@ -333,7 +330,7 @@ func (r *UpdateTable) Check() error {
 		return err
 	}
 	if !r.changesBilling() && !r.changesMore() {
-		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
+		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, StreamSpecification, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
 	}
 	return nil
 }
@@ -343,12 +340,12 @@ func (r *UpdateTable) changesBilling() bool {
 }
 
 func (r *UpdateTable) changesMore() bool {
-	return r.DeletionProtectionEnabled != nil || len(r.GlobalSecondaryIndexUpdates) > 0
+	return r.DeletionProtectionEnabled != nil || r.StreamSpecification != nil || len(r.GlobalSecondaryIndexUpdates) > 0
 }
 
 // Build returns the change that is asked of the table.
 func (r *UpdateTable) Build(table *wire.Table) (_ *wire.TableUpdate, err error) {
-	update := &wire.TableUpdate{Name: table.Name, DeletionProtection: r.DeletionProtectionEnabled}
+	update := &wire.TableUpdate{Name: table.Name, DeletionProtection: r.DeletionProtectionEnabled, Stream: r.StreamSpecification.change()}
 	if r.changesBilling() {
 		update.BillingWas = table.Billing
 		if update.Billing, err = r.billing(table.Billing); err != nil {

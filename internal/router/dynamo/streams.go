@@ -1,0 +1,173 @@
+package dynamo
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/router/stream"
+	"heatsink/internal/rpc/wire"
+)
+
+// Streams is the prefix of X-Amz-Target for the calls that read them.
+const Streams = "DynamoDBStreams_20120810."
+
+// pollGap is the least time from a poll that has caught up to the next. So a consumer that
+// never pauses costs 50 polls a second, and one that does is never kept waiting.
+const pollGap = 20 * time.Millisecond
+
+const errBadIterator item.Invalid = "Invalid ShardIterator"
+
+var (
+	errReadingTooMuch = rejection(kindLimitExceeded, "Streams are being read faster than the cluster has room for beside its other requests. Try again after a pause")
+	errStreamGone     = rejection(kindNotFound, "Requested resource not found: the stream's table has been deleted")
+	errTableUnsettled = &refusal{reason: wire.Refusal_UNREACHABLE, detail: "The stream's table can't be read just now"}
+)
+
+// getRecords is the call of that name.
+func (s *Server) getRecords(c *call) error {
+	var in request.GetRecords
+	if err := request.Decode(c.body, &in); err != nil {
+		return err
+	}
+	c.leaveLane()
+	limit, err := in.Check(stream.MaxRecords)
+	if err != nil {
+		return err
+	}
+	claim, ok := stream.ParseToken(in.ShardIterator)
+	if !ok || request.CheckTableName(claim.TableName) != nil {
+		return errBadIterator
+	}
+	if err := Authorize(c.caller, Read, claim.TableName); err != nil {
+		return err
+	}
+	found, err := openStream(s.backend, claim.TableName, claim.TableID, c.deadline(), func() (Table, error) { return s.loadTable(c.caller.Id, claim.TableName, c.deadline()) })
+	if err != nil {
+		return err
+	}
+	it, ok := claim.Verify(found.Meta())
+	if !ok {
+		return errBadIterator
+	}
+	if wait := time.UnixMilli(it.CaughtUpMs).Add(pollGap).Sub(s.backend.Clock().Now()); wait > 0 {
+		time.Sleep(min(wait, pollGap))
+	}
+	c.table, c.http.Heavy = tableOf(found), true
+	return recordsCall{c, it}.answer(limit)
+}
+
+// openStream returns the table with this ID. Consumers take one that isn't found for the end of their shard, so that is
+// said only on control's word: the router may still know an earlier table of that name, or the table may not have opened yet.
+func openStream(b Backend, name string, id uint64, deadline time.Time, load func() (Table, error)) (Table, error) {
+	known := b.KnownTable([]byte(name))
+	if known != nil && known.Meta().Id == id {
+		return known, nil
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	if known == nil {
+		if loaded, err := load(); err == nil && loaded.Meta().Id == id || err != nil && status.Code(err) != codes.NotFound {
+			return loaded, err
+		}
+	}
+	switch is, err := b.Control().DescribeTable(ctx, &wire.TableName{Name: name}); {
+	case status.Code(err) == codes.NotFound || err == nil && !is.Unsure && (is.Id != id || is.Status == wire.Table_DELETING):
+		return nil, errStreamGone
+	case err != nil:
+		return nil, err
+	case known != nil && !is.Unsure:
+		b.Forget(name, known.Meta().Id)
+		if loaded, err := load(); err == nil && loaded.Meta().Id == id {
+			return loaded, nil
+		}
+	}
+	return nil, errTableUnsettled
+}
+
+// Seek returns the iterator with which a consumer begins: the latest, or else the one given, unless records after that are gone.
+func Seek(ctx context.Context, b Backend, name string, it stream.Iterator, latest bool) (stream.Iterator, error) {
+	deadline := time.Now().Add(itemTimeout)
+	t, err := openStream(b, name, it.Table, deadline, func() (Table, error) { return b.Table(name, deadline) })
+	if err != nil || it.Oldest {
+		return it, err
+	}
+	poll := stream.NewPoll(it, 0, startsOf(t, it))
+	if latest {
+		poll = stream.Latest(it, startsOf(t, it))
+	}
+	page, err := runPoll(b, t, poll, deadline, func(int) error { return ctx.Err() }, func() {})
+	return page.Next, err
+}
+
+func startsOf(t Table, it stream.Iterator) []uint64 {
+	return t.Starts(it.Hashes().First, it.Hashes().Last, math.MaxInt32)
+}
+
+// runPoll sends a poll's reads, round by round. It calls work before it decodes so many bytes of replies, and rest before it waits for more.
+func runPoll(b Backend, t Table, poll *stream.Poll, deadline time.Time, work func(bytes int) error, rest func()) (stream.Page, error) {
+	for reads := poll.Reads(); len(reads) > 0; reads = poll.Reads() {
+		rest()
+		replies, done := make([]*wire.Reply, len(reads)), make(chan int, len(reads))
+		for i, read := range reads {
+			t.Send(read.Request, deadline, nil, func(reply *wire.Reply) { replies[i] = reply; done <- len(reply.Body) })
+		}
+		bytes := 0
+		for range reads {
+			bytes += <-done
+		}
+		if err := work(bytes); err != nil {
+			return stream.Page{}, err
+		}
+		for i, read := range reads {
+			poll.Take(read, replies[i])
+		}
+	}
+	page, err := poll.Page()
+	switch refused, ok := errors.AsType[stream.Refused](err); {
+	case err == stream.ErrTrimmed:
+		err = rejection(kindTrimmed, sentence(err.Error()))
+	case !ok:
+	case refused.Status == wire.Reply_NO_TABLE:
+		b.Forget(t.Meta().Name, t.Meta().Id)
+		err = errStreamGone
+	case refused.Status == wire.Reply_REFUSED && refused.Refusal != wire.Refusal_UNREACHABLE:
+		err = errReadingTooMuch
+	default:
+		err = &refusal{reason: wire.Refusal_UNREACHABLE, detail: "One of the shard's partitions can't be reached just now"}
+	}
+	return page, err
+}
+
+// A recordsCall is a GetRecords whose iterator has been verified.
+type recordsCall struct {
+	*call
+	from stream.Iterator
+}
+
+func (r recordsCall) answer(limit int) error {
+	starts := startsOf(r.table, r.from)
+	flow := queue.Flow{ID: r.table.id + 1, Hot: true} // not the table's own, whose large items must not wait for its consumers
+	work := func(bytes int) error {
+		if r.enterLane(flow, bytes) != nil {
+			return errReadingTooMuch
+		}
+		return nil
+	}
+	page, err := runPoll(r.server.backend, r.table, stream.NewPoll(r.from, limit, starts), r.deadline(), work, r.leaveLane)
+	if err == nil {
+		err = work(len(page.Records) * recordOverhead)
+	}
+	if err != nil {
+		return err
+	}
+	r.putPage(page)
+	return nil
+}

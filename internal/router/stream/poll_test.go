@@ -1,0 +1,273 @@
+package stream
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/history"
+	"heatsink/internal/rpc/wire"
+)
+
+// A model is one shard's partitions, without replicas. Between any two reads they may take writes, split, merge, trim or leave the era.
+type model struct {
+	*rand.Rand
+	hashes keyspace.Range
+	parts  []*part
+	rows   []*wire.HistoryRow
+	marks  map[uint64]uint64 // by home: the last timestamp that was trimmed
+	all    []history.Position
+
+	trims, closes, fails bool
+	reads, ticks         int
+}
+
+type part struct {
+	keyspace.Range
+	clock uint64
+	left  bool // the era
+}
+
+func newModel(seed uint64, shard Shard) *model {
+	m := &model{Rand: rand.New(rand.NewPCG(seed, 0)), hashes: shard.Hashes(), marks: map[uint64]uint64{}}
+	for _, r := range m.hashes.Divide([]int{1, 3, 8, 2 * readsAtOnce}[seed%4]) {
+		m.parts = append(m.parts, &part{Range: r, clock: m.Uint64N(50)})
+	}
+	return m
+}
+
+func (m *model) write(p *part, records int) {
+	if p.left {
+		return
+	}
+	row := &wire.HistoryRow{Home: p.First, Records: uint32(records)}
+	p.clock += m.Uint64N(3)
+	for range records {
+		p.clock++
+		next := binary.AppendUvarint(nil, p.clock)
+		row.Patches, row.Item = history.AppendPatch(row.Patches, row.Item, next), next
+		m.all = append(m.all, history.Position{TimestampUs: p.clock, Home: p.First})
+	}
+	row.TimestampUs = p.clock
+	m.rows = append(m.rows, row)
+}
+
+func (m *model) stir() {
+	i := m.IntN(len(m.parts))
+	switch p, n := m.parts[i], m.IntN(200); {
+	case n < 60:
+		m.write(m.parts[i>>m.IntN(4)], 1+m.IntN(4)*m.IntN(2))
+	case n < 64 && p.First < p.Last:
+		rest := *p
+		rest.First = p.First + 1 + m.Uint64N(p.Last-p.First)
+		p.Last, m.parts = rest.First-1, slices.Insert(m.parts, i+1, &rest)
+	case n < 68 && i+1 < len(m.parts):
+		next := m.parts[i+1]
+		p.Last, p.clock, p.left = next.Last, max(p.clock, next.clock), p.left || next.left
+		m.parts = slices.Delete(m.parts, i+1, i+2)
+	case n < 70 && m.trims:
+		m.trim(p, p.clock/2)
+	case n < 90 && m.closes:
+		p.left = true
+	}
+}
+
+func (m *model) trim(p *part, throughUs uint64) {
+	m.rows = slices.DeleteFunc(m.rows, func(row *wire.HistoryRow) bool {
+		gone := p.Contains(row.Home) && row.TimestampUs <= throughUs
+		if gone {
+			m.marks[row.Home] = max(m.marks[row.Home], row.TimestampUs)
+		}
+		return gone
+	})
+}
+
+func compare(a, b history.Position) int {
+	return cmp.Or(cmp.Compare(a.TimestampUs, b.TimestampUs), cmp.Compare(a.Home, b.Home))
+}
+
+func lastOf(row *wire.HistoryRow) history.Position {
+	return history.Position{TimestampUs: row.TimestampUs, Home: row.Home}
+}
+
+func (m *model) answer(req *wire.Request) *wire.Reply {
+	if m.reads++; m.fails && m.IntN(8*len(m.parts)) == 0 {
+		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE}
+	}
+	read := new(wire.HistoryRead)
+	if err := read.UnmarshalVT(req.Body); err != nil {
+		panic(err)
+	}
+	p := m.parts[slices.IndexFunc(m.parts, func(p *part) bool { return p.Contains(req.Hash) })]
+	if read.TickToUs > p.clock {
+		p.clock, m.ticks = read.TickToUs, m.ticks+1
+	}
+	homes, after := keyspace.Range{First: req.Hash, Last: min(read.LastHash, p.Last)}, history.Position{TimestampUs: read.AfterUs, Home: read.AfterHome}
+	result, gone := &wire.HistoryResult{LastHash: homes.Last, ClockUs: p.clock, LaterEra: p.left}, after
+	for home, us := range m.marks {
+		if homes.Contains(home) {
+			gone = later(gone, history.Position{TimestampUs: us, Home: home})
+		}
+	}
+	if gone != after {
+		result.TrimmedUs, result.TrimmedHome = gone.TimestampUs, gone.Home
+	} else if read.MaxRecords > 0 {
+		rows := slices.DeleteFunc(slices.Clone(m.rows), func(row *wire.HistoryRow) bool { return !homes.Contains(row.Home) || !lastOf(row).After(after) })
+		slices.SortFunc(rows, func(a, b *wire.HistoryRow) int { return compare(lastOf(a), lastOf(b)) })
+		for _, row := range rows {
+			if !result.CutShort && len(result.Rows) >= int(read.MaxRecords) {
+				result.CutShort, result.ClockUs = true, result.Rows[len(result.Rows)-1].TimestampUs
+			}
+			if row.TimestampUs-uint64(row.Records) < result.ClockUs {
+				result.Rows = append(result.Rows, row)
+			}
+		}
+	}
+	body, _ := result.MarshalVT()
+	return &wire.Reply{Status: wire.Reply_DONE, Body: body}
+}
+
+// starts is a router's map, which may be out of date in either way.
+func (m *model) starts() []uint64 {
+	starts := []uint64{m.hashes.First}
+	for _, p := range m.parts[1:] {
+		if m.IntN(10) > 0 {
+			starts = append(starts, p.First)
+		}
+		if p.First < p.Last && m.IntN(10) == 0 {
+			starts = append(starts, p.Last)
+		}
+	}
+	return starts
+}
+
+func (m *model) run(p *Poll, between func()) (Page, error) {
+	for reads := p.Reads(); len(reads) > 0; reads = p.Reads() {
+		m.Shuffle(len(reads), func(i, j int) { reads[i], reads[j] = reads[j], reads[i] })
+		for _, read := range reads {
+			between()
+			p.Take(read, m.answer(read.Request))
+		}
+	}
+	return p.Page()
+}
+
+func positions(records []history.Record) (all []history.Position) {
+	for _, r := range records {
+		all = append(all, r.Position)
+	}
+	return all
+}
+
+var second = Shard{Era: 5, Index: 1, Count: 3}
+
+func TestAShardYieldsEachRecordOnceAndInOrder(t *testing.T) {
+	for seed := range uint64(200) {
+		m := newModel(seed, second)
+		m.fails = seed%3 == 0
+		var got []history.Position
+		for it, polls := (Iterator{Shard: second, Oldest: true}), 0; ; polls++ {
+			m.closes = polls > 20
+			limit := []int{1, 7, MaxRecords}[m.IntN(3)]
+			page, err := m.run(NewPoll(it, limit, m.starts()), m.stir)
+			if _, refused := errors.AsType[Refused](err); refused {
+				continue
+			} else if err != nil || len(page.Records) > limit || polls > 5000 {
+				t.Fatalf("seed %d, poll %d: %d records, %v", seed, polls, len(page.Records), err)
+			}
+			if got, it = append(got, positions(page.Records)...), page.Next; page.Ended {
+				break
+			}
+		}
+		if slices.SortFunc(m.all, compare); !slices.Equal(got, m.all) {
+			t.Fatalf("seed %d: got %d records of %d", seed, len(got), len(m.all))
+		}
+	}
+}
+
+func TestAPollReturnsAllThatWasWrittenBeforeIt(t *testing.T) {
+	for seed := range uint64(200) {
+		m := newModel(seed, second)
+		for range 20 {
+			m.stir()
+		}
+		page, err := m.run(NewPoll(Iterator{Shard: second}, MaxRecords, m.starts()), func() {})
+		if err != nil || len(page.Records) != len(m.all) || !page.CaughtUp {
+			t.Fatalf("seed %d: got %d records of %d: %v", seed, len(page.Records), len(m.all), err)
+		}
+		ticks := m.ticks
+		if page, err = m.run(NewPoll(page.Next, MaxRecords, m.starts()), func() {}); err != nil || len(page.Records) > 0 || m.ticks > ticks {
+			t.Fatalf("seed %d: an idle shard gave %d records, for %d ticks: %v", seed, len(page.Records), m.ticks-ticks, err)
+		}
+	}
+}
+
+func TestLatestLeadsToExactlyTheLaterRecords(t *testing.T) {
+	for seed := range uint64(200) {
+		m := newModel(seed, second)
+		for range 50 {
+			m.stir()
+		}
+		page, err := m.run(Latest(Iterator{Shard: second}, m.starts()), func() {})
+		if m.all = nil; err != nil {
+			t.Fatal(err)
+		}
+		for range 20 {
+			m.stir()
+		}
+		page, err = m.run(NewPoll(page.Next, MaxRecords, m.starts()), func() {})
+		if slices.SortFunc(m.all, compare); err != nil || !slices.Equal(positions(page.Records), m.all) {
+			t.Fatalf("seed %d: got %d records of %d: %v", seed, len(page.Records), len(m.all), err)
+		}
+	}
+}
+
+func TestNoRecordIsSkippedUnlessThatIsSaid(t *testing.T) {
+	trimmed := 0
+	for seed := range uint64(300) {
+		m := newModel(seed, second)
+		m.trims = true
+		it := Iterator{Shard: second, Oldest: true}
+		for range 20 {
+			for range 30 {
+				m.stir()
+			}
+			page, err := m.run(NewPoll(it, 3, m.starts()), m.stir)
+			slices.SortFunc(m.all, compare)
+			after := m.all[max(0, slices.IndexFunc(m.all, func(p history.Position) bool { return p.After(it.After) })):]
+			switch {
+			case err == ErrTrimmed:
+				if trimmed++; it.Oldest || !slices.ContainsFunc(after, func(p history.Position) bool { return p.TimestampUs <= m.marks[p.Home] }) {
+					t.Fatalf("seed %d: nothing after %v is gone", seed, it.After)
+				}
+				page.Next = Iterator{Shard: second, Oldest: true}
+			case err != nil || it.Oldest && page.Next.Oldest:
+				t.Fatalf("seed %d: no progress: %v", seed, err)
+			case len(page.Records) > 0:
+				if it.Oldest {
+					after = after[slices.Index(after, page.Records[0].Position):]
+				}
+				if !slices.Equal(positions(page.Records), after[:len(page.Records)]) {
+					t.Fatalf("seed %d: after %v come %v", seed, it.After, positions(page.Records))
+				}
+			}
+			it = page.Next
+		}
+	}
+	if trimmed == 0 {
+		t.Error("no consumer fell behind")
+	}
+}
+
+func TestNoClockIsRaisedToAClientsPosition(t *testing.T) {
+	m := newModel(2, second)
+	m.write(m.parts[0], 3)
+	page, err := m.run(NewPoll(Iterator{Shard: second, After: Through(LastTimestamp), Oldest: true}, MaxRecords, m.starts()), func() {})
+	if err != nil || len(page.Records) > 0 || m.ticks > 0 || page.Next.After != Through(LastTimestamp) {
+		t.Errorf("%+v, after %d ticks: %v", page, m.ticks, err)
+	}
+}
