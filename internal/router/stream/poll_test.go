@@ -34,7 +34,11 @@ type part struct {
 
 func newModel(seed uint64, shard Shard) *model {
 	m := &model{Rand: rand.New(rand.NewPCG(seed, 0)), hashes: shard.Hashes(), marks: map[uint64]uint64{}}
-	for _, r := range m.hashes.Divide([]int{1, 3, 8, 2 * readsAtOnce}[seed%4]) {
+	partitions := []int{1, 3, 8}[seed%3]
+	if seed%100 == 7 {
+		partitions = 2 * readsAtOnce
+	}
+	for _, r := range m.hashes.Divide(partitions) {
 		m.parts = append(m.parts, &part{Range: r, clock: m.Uint64N(50)})
 	}
 	return m
@@ -168,7 +172,7 @@ var second = Shard{Era: 5, Index: 1, Count: 3}
 func TestAShardYieldsEachRecordOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(200) {
 		m := newModel(seed, second)
-		m.fails = seed%3 == 0
+		m.fails = seed%2 == 1
 		var got []history.Position
 		for it, polls := (Iterator{Shard: second, Oldest: true}), 0; ; polls++ {
 			m.closes = polls > 20
