@@ -147,21 +147,24 @@ func TestAPartitionIsSalvagedIntoANewEra(t *testing.T) {
 	setDown(true, holders[:2]...)
 	w.run(2 * silence)
 	w.declareLost(holders[:2]...)
-	var eras []uint64
-	for range 2 { // the first order is lost
-		lost, err := w.Losses.Salvage(w.clock, &wire.SalvageOrders{Choose: []string{"players"}})
-		if err == nil {
-			_, err = w.Losses.Salvage(w.clock, &wire.SalvageOrders{Approved: lost.Partitions})
-		}
+	tell := func(orders *wire.SalvageOrders) *wire.LostPartitions {
+		lost, err := w.Losses.Salvage(w.clock, orders)
 		wantCode(t, "salvage", err, codes.OK)
+		return lost
+	}
+	var eras []uint64
+	for range 2 { // the orders are lost
+		tell(&wire.SalvageOrders{Choose: []string{"players"}})
+		w.run(time.Second)
+		tell(&wire.SalvageOrders{Approved: tell(new(wire.SalvageOrders)).Partitions})
 		for _, e := range w.commit() {
 			if order := e.Op.GetSalvage(); order != nil {
 				eras = append(eras, order.Settings.History.Era)
 			}
-			w.Answer(w.clock, e, nil)
+			w.Answer(w.clock, e, &wire.AdminResult{Error: "refused"})
 		}
 	}
-	if streams := w.must(w.DescribeTable("players")).Streams; streams.Era <= was || len(streams.Latest().Eras) != 2 || !slices.Equal(eras, []uint64{streams.Era, streams.Era}) {
+	if streams := w.must(w.DescribeTable("players")).Streams; streams.Era <= was || len(streams.Latest().Eras) != 2 || len(eras) < 2 || slices.Min(eras) != streams.Era {
 		t.Errorf("the orders name the eras %v, and the table has %v", eras, streams)
 	}
 }
@@ -201,7 +204,7 @@ func TestATablesStreamsAndHoursAreBounded(t *testing.T) {
 	w := newWorld(t, 3)
 	w.activeTable("players", 1)
 	for _, hours := range []string{"0", "169", "1.5", ""} {
-		_, err := w.tag("root", "players", map[string]string{wire.StreamHoursTag: hours})
+		_, err := w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", SetTags: map[string]string{wire.StreamHoursTag: hours}})
 		wantCode(t, "keeping records for "+hours, err, codes.InvalidArgument)
 	}
 	for i := range 2 * maxStreams {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"heatsink/internal/router/stream"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
@@ -82,6 +83,7 @@ func TestRights(t *testing.T) {
 		"stranger": d.as(&wire.AccessKey{Tables: []string{"bags", "play"}, Read: true, Write: true, Admin: true}),
 	}
 	const backup = `'BackupArn':'arn:aws:dynamodb:local:0:table/players/backup/1'`
+	const streamARN = `{'StreamArn':'arn:aws:dynamodb:local:0:table/players/stream/1'}`
 	tested := map[*route]bool{}
 	for _, c := range []struct{ calls, body, allowed string }{
 		{"GetItem", getAnn, "reader"},
@@ -99,6 +101,11 @@ func TestRights(t *testing.T) {
 		{"DescribeTable DescribeTimeToLive DescribeContinuousBackups", players, "reader writer admin ruler"},
 		{"ListTagsOfResource", arn, "reader writer admin ruler"},
 		{"DescribeBackup", `{` + backup + `}`, "reader writer admin ruler"},
+		{Streams + "ListStreams", `{}`, "reader writer admin ruler stranger"},
+		{Streams + "ListStreams", players, "reader writer admin ruler"},
+		{Streams + "DescribeStream", streamARN, "reader writer admin ruler"},
+		{Streams + "GetShardIterator", streamARN, "reader"},
+		{Streams + "GetRecords", `{'ShardIterator':'` + stream.Iterator{}.Token(&wire.Table{Name: "players"}) + `'}`, "reader"},
 		{"CreateBackup", players, "admin ruler"},
 		{"DeleteBackup", `{` + backup + `}`, "admin ruler"},
 		{"RestoreTableFromBackup", `{` + backup + `,'TargetTableName':'players2'}`, "admin ruler"},

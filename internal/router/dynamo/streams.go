@@ -99,12 +99,15 @@ func Seek(ctx context.Context, b Backend, name string, it stream.Iterator, lates
 	if err != nil || it.Oldest {
 		return it, err
 	}
-	poll := stream.NewPoll(it, 0, startsOf(t, it))
-	if latest {
-		poll = stream.Latest(it, startsOf(t, it))
+	run := func(poll *stream.Poll) (stream.Page, error) {
+		return runPoll(b, t, poll, deadline, func(int) error { return ctx.Err() }, func() {})
 	}
-	page, err := runPoll(b, t, poll, deadline, func(int) error { return ctx.Err() }, func() {})
-	return page.Next, err
+	if latest {
+		page, err := run(stream.Latest(it, startsOf(t, it)))
+		return page.Next, err
+	}
+	_, err = run(stream.NewPoll(it, 1, startsOf(t, it)))
+	return it, err
 }
 
 func startsOf(t Table, it stream.Iterator) []uint64 {

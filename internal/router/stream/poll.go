@@ -39,8 +39,7 @@ func (r Refused) Error() string { return "a partition can't be read: " + r.Refus
 // Answers may come from any moment, and from deposed leaders. All that matters is that each hash is answered for once.
 type Poll struct {
 	from  Iterator
-	limit int  // of records; zero for a poll that only finds its place
-	now   bool // that place is after every write that has been acknowledged
+	limit int // of records; zero for a poll that Latest has made
 
 	pieces  []*piece         // they cover the shard
 	records []history.Record // in order between rounds
@@ -72,7 +71,7 @@ const (
 
 var never = Through(math.MaxUint64)
 
-// NewPoll returns a poll for at most so many records. With a limit of zero, it only checks that nothing after the iterator is gone.
+// NewPoll returns a poll for at most so many records.
 // The starts are where the shard's partitions are thought to begin, from its own first hash on.
 func NewPoll(from Iterator, limit int, starts []uint64) *Poll {
 	p := &Poll{from: from, limit: limit, floor: from.After, full: never}
@@ -86,9 +85,7 @@ func NewPoll(from Iterator, limit int, starts []uint64) *Poll {
 // That is one position for all partitions, so it raises each one's clock to the largest.
 func Latest(from Iterator, starts []uint64) *Poll {
 	from.After = Through(LastTimestamp)
-	p := NewPoll(from, 0, starts)
-	p.now = true
-	return p
+	return NewPoll(from, 0, starts)
 }
 
 // A Read is a request that a poll wants sent. The caller may give the request away.
@@ -122,7 +119,7 @@ func (p *Poll) Reads() (reads []Read) {
 			read.TickToUs = p.goalUs
 		}
 		body, _ := read.MarshalVT() // generated code, which can't fail
-		reads = append(reads, Read{&wire.Request{Kind: wire.Request_HISTORY, Hash: piece.hashes.First, Body: body, Strong: p.now && piece.state == unread}, piece})
+		reads = append(reads, Read{&wire.Request{Kind: wire.Request_HISTORY, Hash: piece.hashes.First, Body: body, Strong: p.limit == 0 && piece.state == unread}, piece})
 	}
 	return reads
 }
@@ -142,14 +139,14 @@ func (p *Poll) wanted() []*piece {
 	where := func(wanted func(*piece) bool) []*piece {
 		return slices.DeleteFunc(slices.Clone(p.pieces), func(piece *piece) bool { return p.err != nil || !wanted(piece) })
 	}
-	if first := where(func(piece *piece) bool { return piece.state == unread }); len(first) > 0 || p.limit == 0 && !p.now {
+	if first := where(func(piece *piece) bool { return piece.state == unread }); len(first) > 0 {
 		return first
 	}
 	// The goal is set once, or a busy partition's new records would call for new ticks without end.
 	p.goalUs = cmp.Or(p.goalUs, p.goal())
 	p.fills++
 	return where(func(piece *piece) bool {
-		if p.now {
+		if p.limit == 0 {
 			return piece.state == caughtUp && piece.clockUs < p.goalUs
 		}
 		return p.full.After(piece.through) &&
@@ -166,7 +163,7 @@ func (p *Poll) goal() (us uint64) {
 		us = max(us, p.records[n-1].TimestampUs)
 	}
 	for _, piece := range p.pieces {
-		if p.now {
+		if p.limit == 0 {
 			us = max(us, piece.clockUs)
 		}
 	}
@@ -203,7 +200,7 @@ func (p *Poll) take(asked *piece, reply *wire.Reply) error {
 	state, through := caughtUp, later(asked.through, Through(result.ClockUs))
 	if result.CutShort {
 		state = cutShort
-	} else if result.LaterEra && (p.limit > 0 || p.now) {
+	} else if result.LaterEra {
 		state, through = ended, never
 	}
 	for _, row := range result.Rows {
@@ -285,9 +282,9 @@ func (p *Poll) Page() (Page, error) {
 	switch {
 	case p.err == ErrTrimmed || p.err != nil && len(page.Records) == 0:
 		return Page{}, p.err
-	case p.now:
+	case p.limit == 0:
 		page.Next.After = Through(p.goalUs)
-	case p.limit == 0 || p.floor.After(least): // it is still to begin with the oldest
+	case p.floor.After(least): // it is still to begin with the oldest
 	default:
 		page.Next.After, page.Next.Oldest, page.Ended = least, false, least == never
 		page.CaughtUp = least != p.full && !slices.ContainsFunc(p.pieces, func(piece *piece) bool { return piece.state == cutShort })
