@@ -22,7 +22,7 @@ const quickJob = 200 * time.Microsecond
 //
 // Short ones run on the event loops, for as long as they find their data in memory and are quick.
 //
-// Its queues have no bounds of their own. Admission bounds the requests that jobs are for, and a partition has one background job at a time.
+// Its queues have no bounds of their own. Admission bounds the requests that jobs are for, and a partition has one sweep at a time, and a shard few reads of histories.
 type executor struct {
 	disk   store.Reader
 	now    func() time.Duration
@@ -108,8 +108,8 @@ func (e *executor) serve(ctx context.Context, q *jobQueue, r *evloop.Task) error
 		j, ok := q.next(r, woken, last, took)
 		if woken, took = !ok, 0; ok {
 			last = j.Flow // before the job is its shard's again
-			work := j.Background
-			q.probation.Do(r, func() { took = e.do(j) })
+			var work int
+			q.probation.Do(r, func() { took, work = e.do(j) })
 			if work > 0 {
 				wait.For(ctx, e.budget.Spend(e.now(), background.Jobs, work))
 			}
@@ -137,14 +137,14 @@ func (q *jobQueue) next(r *evloop.Task, woken bool, last queue.Flow, took time.D
 	return j, ok
 }
 
-func (e *executor) do(j pendingJob) (took time.Duration) {
+func (e *executor) do(j pendingJob) (took time.Duration, work int) {
 	began := e.now()
 	done := j.Deadline != 0 && began > j.Deadline || j.job.Run(e.disk)
-	took = e.now() - began
+	took, work = e.now()-began, j.Background
 	if done {
 		j.done()
 	} else {
 		e.submit(j)
 	}
-	return took
+	return took, work
 }

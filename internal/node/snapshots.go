@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/background"
+	"heatsink/internal/node/partition"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/link"
@@ -232,7 +233,7 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 
 func (s *snapshots) makeStage(header *wire.SnapshotHeader, spans []store.Span) (store.Staged, error) {
 	if header.Needed && s.node.currentConditions().DiskFull() {
-		return s.node.disk.StageInReserve(spans, header.State.Bytes)
+		return s.node.disk.StageInReserve(spans, partition.StoredBytes(header.State))
 	}
 	return s.node.disk.Stage(spans), nil
 }

@@ -46,19 +46,19 @@ func (b *Basis) recordOnly(e *Evaluation, status wire.StepResult_Status, result 
 	e.Outcome = b.stepOutcome(status, e.Outcome)
 }
 
-// reasonsOnRecord returns nil unless a step has found that its transaction was cancelled. A commitment may outlast the ID's record.
-func (b *Basis) reasonsOnRecord(disk store.Reader, req *wire.Request, status wire.StepResult_Status, record []byte) wire.Reasons {
+// onRecord returns the reasons if a step has found that its transaction was cancelled, and the commit time if it has found its commitment. That may outlast the ID's record.
+func (b *Basis) onRecord(disk store.Reader, req *wire.Request, status wire.StepResult_Status, record []byte) (reasons wire.Reasons, commitUs uint64) {
 	switch status {
 	case wire.StepResult_REPLAYED:
-		return wire.ReasonsIn(record)
+		return wire.ReasonsIn(record), 0
 	case wire.StepResult_DECIDED:
 		made := CommitmentOf(disk, b.table, req.Hash, req.Step.Attempt)
 		if made == nil { // it has been forgotten just now
-			return wire.ReasonsIn(record)
+			return wire.ReasonsIn(record), 0
 		}
-		return made.Reasons
+		return made.Reasons, made.CommitUs
 	}
-	return nil
+	return nil, 0
 }
 
 // maxReturnedBytes is wire.MaxStepBytes for the items that failed conditions return. No response has room for more, since their JSON is larger still.

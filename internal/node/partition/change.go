@@ -6,6 +6,7 @@ import (
 	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/history"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -15,11 +16,12 @@ type layout struct {
 	indexes      []index.Index // the local ones
 	globals      []index.Index
 	globalIDs    []uint64
+	history      bool // its writes are filed
 }
 
 func layoutOf(st *wire.PartitionState) layout {
 	indexed := st.Settings.GetIndexed()
-	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed)}
+	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed), history: files(st)}
 	for _, f := range indexed.GetFeeds() {
 		l.addGlobal(indexed, f)
 	}
@@ -40,6 +42,24 @@ func (l layout) change(key item.Key, old, next row) *wire.Change {
 		OldExpiry: expiryOf(l.ttlAttribute, old.item), Expiry: expiryOf(l.ttlAttribute, next.item),
 		Entries: entryChanges(l.indexes, key, old, next), GlobalEntries: l.globalChanges(key, old, next),
 	}
+}
+
+// written is change for a client's write, which the history records unless it leaves the item as it was.
+func (l layout) written(key item.Key, old, next row) *wire.Change {
+	c := l.change(key, old, next)
+	if l.history && !bytes.Equal(old.item, next.item) {
+		c.Records, c.Patches = 1, history.AppendPatch(nil, old.item, next.item)
+	}
+	return c
+}
+
+// copies returns about how many times a change goes over its item.
+func (l layout) copies() int {
+	n := 1 + len(l.indexes) + len(l.globals)
+	if l.history {
+		n++
+	}
+	return n
 }
 
 func (l layout) globalChanges(key item.Key, old, next row) []*wire.EntryChange {

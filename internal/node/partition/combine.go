@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
 
@@ -9,15 +10,18 @@ import (
 )
 
 // Combine returns one command with the effect of several writes to an item, each of which was evaluated on the result of
-// the last, and the first on the stored row. It holds only the state in which they leave the item, and each one's record.
+// the last, and the first on the stored row. It holds only the state in which they leave the item, and each one's record and patch.
 func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCommand {
 	all := &wire.WriteCommand{Hash: writes[0].Hash, Key: writes[0].Key, Fence: b.Fence, Combined: uint32(len(writes))}
 	var last *wire.Change
 	var records packer
+	var filed wire.Change
 	for _, w := range writes {
 		if w.Change != nil {
 			last = w.Change
+			filed.Records, filed.Patches = filed.Records+last.Records, append(filed.Patches, last.Patches...)
 		}
+		all.AfterUs = max(all.AfterUs, w.AfterUs)
 		for _, c := range w.Commitments {
 			all.Commitments = append(all.Commitments, withoutHosts(c))
 		}
@@ -28,6 +32,10 @@ func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCo
 	}
 	if last != nil {
 		all.Change = b.layout.change(all.Key, decodeRow(stored), decodeRow(last.Row))
+	}
+	if filed.Records > 0 {
+		all.Change = cmp.Or(all.Change, new(wire.Change)) // the item may have come and gone
+		all.Change.Records, all.Change.Patches = filed.Records, filed.Patches
 	}
 	return all
 }

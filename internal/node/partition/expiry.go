@@ -142,7 +142,7 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layo
 		// If the item itself doesn't agree that it is due, only its entry goes.
 		old := load(disk, it.Place)
 		if p.deletes(expiryOf(st.Expiry.Attribute, old.item)) {
-			it = derived.swept(it.Place, old, it.Expiry)
+			it = derived.expired(it.Place, old, it.Expiry)
 			if p.hiddenIn != 0 {
 				it.Undo = saveRow(disk, st.Desc.Table, it.Place, old.encode(), p.hiddenIn)
 			}
@@ -184,6 +184,9 @@ func applyPass(w store.Writer, st *wire.PartitionState, step *wire.PassStep) {
 		if it.Size > 0 {
 			replace(w, st, it.Place, deletionOf(it))
 			fileRecords(w, st, place(it.Place).hash(), recordsOfExpiry(st, it))
+			if files(st) {
+				fileRow(w, st, &wire.HistoryRow{Hash: place(it.Place).hash(), Key: place(it.Place).key(), Records: 1, Patches: it.Patches, Expired: true})
+			}
 			applyUndo(w, st.Desc.Table, place(it.Place).hash(), place(it.Place).key(), it.Undo)
 		} else {
 			w.Delete(refiled(it.Place, store.Expiries))

@@ -20,6 +20,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	followTTLSetting(w, right)
 
 	joinFeeds(left, right)
+	joinHistories(left, right)
 	joinDedup(left, right)
 	joinDenials(left, right)
 	joinCuts(w, left, right)

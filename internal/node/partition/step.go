@@ -51,7 +51,7 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 	}
 	e.undoBytes = b.UndoBytes(it.Row)
 	status := b.statusOf(disk, req, e.Outcome, e.Command != nil)
-	e.reasons = b.reasonsOnRecord(disk, req, status, e.Body)
+	e.reasons, e.CommitUs = b.onRecord(disk, req, status, e.Body)
 	switch {
 	case e.Replayed || e.Command == nil:
 	case step.Role == wire.Step_RECALL: // only an entry shows that no later leader has a record
@@ -65,7 +65,7 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 	case step.Role == wire.Step_REVIEW || status != wire.StepResult_OK:
 		e.Command = b.inert(req)
 	case len(step.Locked) > 0:
-		e.Command.Commitments = []*wire.Commitment{{Attempt: step.Attempt, Locked: step.Locked}}
+		e.Command.Commitments, e.Command.AfterUs = []*wire.Commitment{{Attempt: step.Attempt, Locked: step.Locked}}, step.AfterUs
 	}
 	e.Outcome = b.stepOutcome(status, e.Outcome)
 	if len(step.Others) == 0 {
@@ -152,7 +152,7 @@ func (b *Basis) stepOutcome(status wire.StepResult_Status, o Outcome) Outcome {
 // recallStep is Recall for a step, given what that found. That an attempt is void is final too.
 func (b *Basis) recallStep(disk store.Reader, req *wire.Request, first Outcome) (Outcome, bool) {
 	status := b.statusOf(disk, req, first, true)
-	first.reasons = b.reasonsOnRecord(disk, req, status, first.Body)
+	first.reasons, first.CommitUs = b.onRecord(disk, req, status, first.Body)
 	if req.Step.Is(wire.Step_RECALL) {
 		return b.stepOutcome(status, first), first.Replayed
 	}
@@ -182,7 +182,7 @@ func preparedIn(lock *wire.Lock) *wire.WriteCommand {
 
 // evaluateOwnLock works out a step on an item that its attempt has locked. None can fail.
 func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evaluation {
-	e := Evaluation{Effort: lookupEffort + (len(it.Row)+len(it.Lock.Write))*(1+len(b.layout.indexes)+len(b.layout.globals))/bytesPerEffort}
+	e := Evaluation{Effort: lookupEffort + (len(it.Row)+len(it.Lock.Write))*b.layout.copies()/bytesPerEffort}
 	if e.Effort > maxEffort {
 		return e
 	}
@@ -191,8 +191,9 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 	switch req.Step.Role {
 	case wire.Step_COMMIT:
 		if e.Command, prepared.Fence = prepared, b.Fence; prepared.Change != nil {
-			prepared.Change = b.layout.change(req.Key, decodeRow(it.Row), decodeRow(prepared.Change.Row))
+			prepared.Change = b.layout.written(req.Key, decodeRow(it.Row), decodeRow(prepared.Change.Row))
 		}
+		e.Command.AfterUs = req.Step.AfterUs
 	case wire.Step_ABORT:
 		if reasons := wire.Reasons(req.Step.Reasons); len(reasons) > 0 {
 			e.Command, prepared.Fence, prepared.Change, prepared.Result = prepared, b.Fence, nil, reasons.Record(prepared.Result)

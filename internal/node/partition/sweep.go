@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/history"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -42,13 +43,15 @@ func NextStep(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (s
 	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, layout: layoutOf(st), written: writtenItems{}}, 0
 }
 
-// Forget returns a step that only lets old request IDs be forgotten, or nil if none are old enough. It adds nothing to a disk but its own entry.
+// Forget returns a step that only lets old request IDs and history go, or nil if none are old enough. It adds next to nothing to a disk.
 func Forget(st *wire.PartitionState, clockMs uint64) *Step {
 	due := func(v *wire.Dedup_Volume) bool { return v.KeepUntilMs != 0 && clockMs >= v.KeepUntilMs }
-	if !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
+	if wait, ok := untilTrim(st, clockMs); (!ok || wait > 0) && !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
 		return nil
 	}
-	return &Step{state: &wire.PartitionState{Desc: st.Desc.CloneVT(), Fence: st.Fence}, written: writtenItems{}}
+	state := st.CloneVT()
+	state.Census, state.Expiry = nil, nil
+	return &Step{state: state, clockMs: clockMs, written: writtenItems{}}
 }
 
 // untilSweep returns how long it is until a sweep would do something, if one ever would.
@@ -66,6 +69,9 @@ func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 		if volume.Count > 0 {
 			ms = min(ms, int64(volume.LatestMs+denialLifeMs-clockMs))
 		}
+	}
+	if wait, ok := untilTrim(st, clockMs); ok {
+		ms = min(ms, wait)
 	}
 	if st.Census != nil {
 		ms = min(ms, int64(st.Census.NotBeforeMs-clockMs))
@@ -89,6 +95,7 @@ type Step struct {
 
 	census *censusStep
 	pass   *passStep
+	trim   *wire.TrimStep
 
 	written writtenItems // not for Read to touch
 }
@@ -104,6 +111,9 @@ func (s *Step) Read(disk store.Reader) {
 		s.pass = &passStep{wallMs: s.wallMs, guessMs: s.guessMs, hiddenIn: hiddenIn(st.Cuts, nil)}
 		s.pass.read(disk, st, s.layout)
 	}
+	if wait, ok := untilTrim(st, s.clockMs); ok && wait <= 0 {
+		s.trim = planTrim(disk, st, s.clockMs)
+	}
 }
 
 // Wrote must be told, in order, of each write that was unapplied when the step began, or is logged
@@ -111,14 +121,18 @@ func (s *Step) Read(disk store.Reader) {
 func (s *Step) Wrote(w *wire.WriteCommand) {
 	if w.Change != nil && w.Fence == s.state.Fence {
 		at := placeOf(s.state.Desc.Table, w.Hash, w.Key)
-		s.written[string(at)] = s.layout.swept(at, decodeRow(w.Change.Row), w.Change.Expiry)
+		describe := s.layout.swept
+		if w.Change.Expiry != never && dueMs(w.Change.Expiry) <= s.wallMs {
+			describe = s.layout.expired
+		}
+		s.written[string(at)] = describe(at, decodeRow(w.Change.Row), w.Change.Expiry)
 	}
 }
 
 // Command returns what to log, after Read. It calls claim for each item that is due, and leaves it for the next pass if that returns false. Otherwise the
 // caller may log only those writes to the item whose evaluation began after the command had applied.
 func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
-	cmd := &wire.SweepCommand{Fence: s.state.Fence, Generation: s.state.Desc.Generation}
+	cmd := &wire.SweepCommand{Fence: s.state.Fence, Generation: s.state.Desc.Generation, Trim: s.trim}
 	if s.census != nil {
 		cmd.Census = s.census.command(s.written)
 	}
@@ -131,6 +145,9 @@ func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
 func applySweep(w store.Writer, st *wire.PartitionState, cmd *wire.SweepCommand) (took bool) {
 	if cmd.Fence != st.Fence || cmd.Generation != st.Desc.Generation {
 		return false
+	}
+	if cmd.Trim != nil {
+		applyTrim(w, st, cmd.Trim)
 	}
 	// The pass goes second, since it may delete what the census has counted. It can't have
 	// seen the entries that the census files, so it takes them for passed.
@@ -152,6 +169,15 @@ func (l layout) swept(at place, r row, expiry int64) *wire.SweptItem {
 		Place: at, Size: uint32(r.size), Expiry: expiry,
 		Entries: entryChanges(l.indexes, at.key(), r, row{}), GlobalEntries: l.globalChanges(at.key(), r, row{}),
 	}
+}
+
+// expired is swept for an item that may be deleted.
+func (l layout) expired(at place, r row, expiry int64) *wire.SweptItem {
+	it := l.swept(at, r, expiry)
+	if l.history {
+		it.Patches = history.AppendPatch(nil, r.item, nil)
+	}
+	return it
 }
 
 // deletionOf returns the change that deletes an item which a step has met. Global indexes are left to recordsOfExpiry.

@@ -237,6 +237,9 @@ func (t *table) merge(hash uint64) {
 			volume.KeepUntilMs += apart
 		}
 	}
+	for _, volume := range right.state.History.GetVolumes() {
+		volume.LatestMs += apart
+	}
 	batch, joined := left.disk.NewBatch(), left.state.Desc.CloneVT()
 	right.disk.View(Spans(right.state)).Each(func(key, value []byte) bool {
 		batch.Set(key, value)

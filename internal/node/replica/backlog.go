@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -53,7 +54,7 @@ func (fs *followers) reviewBacklogs(now time.Duration) {
 // Its snapshot must fit beside its old copy, and it can't be asked. So it is taken to have the room that the leader would have without logs.
 func (fs *followers) shouldGiveUp(f *follower) bool {
 	const slack = 2 // a snapshot also has the results of writes, and indexes
-	return !fs.alive(fs.member(f)) && !f.full() && !fs.haveRoom(wire.Fullness_FULL) && fs.host.RoomWithoutLogs() > slack*max(fs.state.Bytes, 0)
+	return !fs.alive(fs.member(f)) && !f.full() && !fs.haveRoom(wire.Fullness_FULL) && fs.host.RoomWithoutLogs() > slack*partition.StoredBytes(fs.state)
 }
 
 // wouldFree reports whether a backlog is worth the reserve of the follower's disk: it is small, and it either deletes

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -293,7 +294,7 @@ func (fs *followers) leasedUntil() time.Duration {
 // backlogLimit returns how many entries are kept for a follower that is away.
 // The larger the partition, the more a snapshot would cost instead.
 func (fs *followers) backlogLimit() uint64 {
-	return fs.log.entriesIn(max(fs.host.LogLimits().Bytes, uint64(max(fs.state.Bytes, 0))/4))
+	return fs.log.entriesIn(max(fs.host.LogLimits().Bytes, uint64(partition.StoredBytes(fs.state))/4))
 }
 
 // logWanted returns the index after which the log must be kept for them.

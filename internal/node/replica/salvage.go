@@ -25,10 +25,20 @@ func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage, 
 	host := old.host
 	state, record := decree(old, order)
 	// They come after the writes that are in the log, and before the replica leads: under those that it has, items might expire.
-	settings := &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
+	settings := settingsOf(order)
 	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(keepTo + 1), Data: encodeCommand(host.Level(), state, settings)}})
 
 	return StartSalvaged(now, host, owner, Stored{old.name, record, state})
+}
+
+// settingsOf returns the command that follows a survivor's log. The lost members may have given out later timestamps than that log
+// does, so the settings of a table with a history begin a new era.
+func settingsOf(order *wire.Salvage) *wire.Command {
+	cmd := &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
+	if order.Settings.GetHistory() != nil {
+		cmd.LeastUs = uint64(order.DateMs) * 1000
+	}
+	return cmd
 }
 
 // Held says how far a replica with data has got.
@@ -81,7 +91,7 @@ func StartSalvaged(now time.Duration, host Host, owner Owner, s Stored) *Replica
 // here, and the pieces begin with none. A piece with the first hash takes the old replica's name. If there is none, that one lives on without data.
 func SalvagePieces(now time.Duration, old *Replica, order *wire.Salvage, keepTo uint64, lost []*wire.Descriptor) (pieces []Stored) {
 	state, record := decree(old, order)
-	applyRest(old, state, keepTo, &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}})
+	applyRest(old, state, keepTo, settingsOf(order))
 	state.Applied, state.AppliedTerm = old.log.last.index+1, record.Term
 	record.Truncated, record.TruncatedTerm, record.Shared = state.Applied, state.AppliedTerm, nil
 

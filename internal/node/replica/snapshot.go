@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -102,7 +103,7 @@ func (l *Leader) Rebuilding() bool {
 // SlowsHotKeys reports whether a rebuild can't keep up with hot keys' writes, which must be refused for now.
 func (l *Leader) SlowsHotKeys(now time.Duration) bool {
 	return slices.ContainsFunc(l.followers.list, func(f *follower) bool {
-		return f.rebuild.underWay() && f.rebuild.slowsHotKeys(now, l.log.last.index, l.log.entriesIn(max(snapshotLogBytes, uint64(l.state.Bytes))))
+		return f.rebuild.underWay() && f.rebuild.slowsHotKeys(now, l.log.last.index, l.log.entriesIn(max(snapshotLogBytes, uint64(partition.StoredBytes(l.state)))))
 	})
 }
 

@@ -33,6 +33,8 @@
 //	merger         one group's part in a merge       group_merge.go
 //	feeding        a leader's changes for indexes    index_feeding.go
 //	entries        an index's leader takes them      index_entries.go
+//	ticker         a leader's clock, for streams     history_clock.go
+//	historyReads   reads of partitions' histories    history_reads.go
 //	comparer       a leader compares its replicas    compare_leader.go
 //	readings       each replica's part in that       compare_reading.go
 //	collector      tombstones that can go            group_tombstones.go
@@ -40,7 +42,7 @@
 // # Files
 //
 // A file's prefix is its subject: request_ for the path of a call, retry_ for request IDs and what keeps a refusal true, txn_ for
-// transactions, index_ for global indexes, backup for backups, and group_ for replicas. The rest tie the shard to its node.
+// transactions, index_ for global indexes, history_ for streams, backup for backups, and group_ for replicas. The rest tie the shard to its node.
 //
 // Begin with request_call.go and request_serve.go, which are the path of a request.
 package shard

@@ -104,7 +104,7 @@ func (g *group) flush() {
 		due = earliest(due, g.lead.writes.crowds.review(g.s.server))
 		due = earliest(due, g.lead.denials.review(g.lead))
 		due = earliest(due, g.lead.proofs.review(g.lead))
-		due = earliest(due, g.lead.comparer.review())
+		due = earliest(earliest(due, g.lead.comparer.review()), g.lead.ticker.review())
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))
 	g.s.reports.note(g.s.now, g)
@@ -199,7 +199,7 @@ func (g *group) destroy(proof *wire.Descriptor) {
 // reclaim has the disk give back the room of data that has been discarded.
 // A full disk takes no writes, so no ordinary compaction would ever come to even a small replica.
 func (g *group) reclaim(st *wire.PartitionState) {
-	if st.Bytes >= reclaimBytes || g.s.host.conditions.DiskFull() {
+	if partition.StoredBytes(st) >= reclaimBytes || g.s.host.conditions.DiskFull() {
 		g.s.host.reclaim = append(g.s.host.reclaim, partition.Spans(st)...)
 	}
 }

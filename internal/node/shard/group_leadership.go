@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,6 +64,8 @@ type leadership struct {
 	feeding feeding // if the table has global indexes
 	entries entries // if it is one
 
+	ticker ticker // if it has a history
+
 	comparer comparer
 	disputes disputes
 
@@ -86,7 +89,7 @@ type pendingRead struct {
 
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, inherited: horizon{at: g.s.now}}
-	l.writes.l, l.sweep.l, l.impatience.l, l.room.l, l.comparer.l = l, l, l, l, l
+	l.writes.l, l.sweep.l, l.impatience.l, l.room.l, l.comparer.l, l.ticker.l = l, l, l, l, l, l
 	l.feeding.l, l.entries.l, l.locks.l, l.settler.l, l.cutter.l = l, l, l, l, l
 	return l
 }
@@ -104,6 +107,8 @@ func (l *leadership) readsWithoutCommit(req *wire.Request) bool {
 		return undecided.LeavesAlone(keyspace.Range{First: req.Hash, Last: req.Hash})
 	case wire.Request_SCAN:
 		return undecided.LeavesAlone(keyspace.Range{First: req.Hash, Last: keyspace.All.Last})
+	case wire.Request_HISTORY:
+		return !req.Strong
 	}
 	return false
 }
@@ -129,6 +134,7 @@ func (l *leadership) confirm(c *call) {
 // command logs anything but a write. Done may be nil.
 func (l *leadership) command(cmd *wire.Command, done func(took bool)) bool {
 	cmd.Proposal = l.s.nextProposal()
+	date(l.g, cmd)
 	if !l.g.replica.AsLeader().Propose(l.s.now, cmd) {
 		return false
 	}
@@ -187,6 +193,9 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 		if l.proposed = l.proposed[1:]; p.call == nil {
 			p.done(took)
 		} else {
+			if p.call.req.Step != nil {
+				p.outcome.CommitUs = cmp.Or(p.outcome.CommitUs, partition.CommitTime(cmd.GetWrite()))
+			}
 			l.s.written(p.call, took, result{l.g.name.Partition, p.outcome})
 		}
 	}
@@ -295,7 +304,7 @@ func (l *leadership) abandon() {
 			l.s.leaveInDoubt(p.call)
 		}
 	}
-	calls := slices.Concat(l.held.Drain(), l.room.take(), l.cutter.take(), l.writes.takeWaiting())
+	calls := slices.Concat(l.held.Drain(), l.room.take(), l.cutter.take(), l.ticker.take(), l.writes.takeWaiting())
 	for _, r := range l.reads {
 		calls = append(calls, r.call)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/merge"
+	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -54,9 +55,9 @@ func (e *reportEntry) pressing(now time.Duration, status *wire.PartitionStatus) 
 	}
 	moved := func(was, is, noise float64) bool { return math.Abs(is-was) > noise+min(was, is)/4 }
 	rest := status.CloneVT()
-	rest.Load, rest.Bytes, rest.Items, rest.Indexes = e.last.Load, e.last.Bytes, e.last.Items, e.last.Indexes
+	rest.Load, rest.Bytes, rest.Items, rest.Indexes, rest.HistoryBytes = e.last.Load, e.last.Bytes, e.last.Items, e.last.Indexes, e.last.HistoryBytes
 	return !rest.EqualVT(e.last) ||
-		moved(float64(e.last.Load), float64(status.Load), loadNoise) || moved(float64(e.last.Bytes), float64(status.Bytes), 0)
+		moved(float64(e.last.Load), float64(status.Load), loadNoise) || moved(float64(e.last.Bytes+e.last.HistoryBytes), float64(status.Bytes+status.HistoryBytes), 0)
 }
 
 // note is called after each turn of a group.
@@ -164,7 +165,7 @@ func (g *group) status() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
 		SettingsVersion: st.GetSettings().GetVersion(), Deleted: st.GetSettings().GetDeleted(), Bytes: st.GetBytes(), Items: st.GetItems(), Indexes: wire.AddCounts(nil, st.GetIndexes()),
-		Cuts: st.GetCuts(), HistoryBytes: st.GetHistory().GetBytes(),
+		Cuts: st.GetCuts(), HistoryBytes: partition.HistoryBytes(st),
 	}
 	if status.Leading {
 		status.CatchingUp = !g.replica.AsLeader().Established()

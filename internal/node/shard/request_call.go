@@ -84,7 +84,7 @@ var mayFollow = [ended + 1]uint8{
 
 // firstStage lets a request pass admission by if no budget pays for it.
 func firstStage(req *wire.Request) callStage {
-	if req.Step.Finishes() || req.Step.Is(wire.Step_STAMP) || req.Bar != 0 {
+	if req.Step.Finishes() || req.Step.Is(wire.Step_STAMP) || req.Bar != 0 || req.Kind == wire.Request_HISTORY {
 		return cleared
 	}
 	return arrived

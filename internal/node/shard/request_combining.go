@@ -78,7 +78,7 @@ func (cs *crowds) of(hash uint64) *crowd {
 func (k *crowd) learn(entry *wire.WriteCommand, units, prices float64) {
 	k.share, k.overhead = (units-1)/prices, max(0, 1-units)
 	if entry != nil { // each repeats its item in full
-		k.overhead += float64(len(entry.Key)+entry.Change.SizeVT()) / item.WriteUnitBytes
+		k.overhead += float64(len(entry.Key)+entry.Change.SizeVT()-len(entry.Change.GetPatches())) / item.WriteUnitBytes
 	}
 }
 

@@ -76,7 +76,7 @@ func (t *table) budgets() *wire.Budgets {
 // record shows the recorder a call that has ended, at a cost of this many units.
 func (g *group) record(c *call, r *wire.Reply, used uint32) {
 	refused := r.Status == wire.Reply_REFUSED
-	if c.req.Kind == wire.Request_PROBE || c.req.Kind == wire.Request_INQUIRY || !refused && (r.Status != wire.Reply_DONE || c.req.PageStep == wire.PageStep_PAYMENT) { // a page counts where it is read
+	if c.req.Kind == wire.Request_PROBE || c.req.Kind == wire.Request_INQUIRY || c.req.Kind == wire.Request_HISTORY || !refused && (r.Status != wire.Reply_DONE || c.req.PageStep == wire.PageStep_PAYMENT) { // a page counts where it is read
 		return
 	}
 	if refused {

@@ -30,6 +30,7 @@ type Terms struct {
 	Deadline time.Duration // after which it need not be run; zero for never
 	Long     bool
 	// Background is not zero if no client waits for the job. It is about how many bytes the job reads, which the node's budget for background work pays for.
+	// The job may correct that as it runs.
 	Background int
 }
 

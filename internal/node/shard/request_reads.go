@@ -16,6 +16,10 @@ func (s *server) read(c *call) {
 		s.route(c)
 		return
 	}
+	if c.req.Kind == wire.Request_HISTORY {
+		readHistory(s, g, c)
+		return
+	}
 	if c.req.PageStep == wire.PageStep_PAYMENT {
 		s.answer(c, result{g.name.Partition, partition.Outcome{Units: c.ticket.Units}})
 		return

@@ -18,6 +18,9 @@ func (s *server) answer(c *call, r result) {
 	}
 	s.stats.Served++
 	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units, GatherNs: int64(c.crowdGap), Stamp: c.stamp, ShortOfTokens: c.shortOfTokens}
+	if c.req.Step != nil {
+		reply.TimestampUs = stepTimestamp(s, c.req, r.outcome)
+	}
 	if c.req.Readers > 1 {
 		reply.Readers = c.ticket.Readers
 	}

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
+	"heatsink/internal/sys/level"
 )
 
 // How long a client is asked to wait when a queue is full, when the disks are, and when its date is barred.
@@ -41,6 +42,7 @@ type server struct {
 	overdue      overdue
 	feeders      feeders
 	comparisons  comparisons
+	historyReads historyReads
 	jobs         []*Job                    // to be handed out at the end of this Flush
 	runnable     []interface{ evaluate() } // queues and crowds, whose jobs are made then
 	recalls      int                       // jobs for calls that admission has yet to see
@@ -67,6 +69,9 @@ func (s *server) newCall(from Client, req *wire.Request) *call {
 }
 
 func (s *server) request(from Client, req *wire.Request) {
+	if req.Step.GetAfterUs() != 0 { // its router may have had that from a node which heard of the level first
+		must(s.host.Level().Raise(level.History))
+	}
 	if len(req.Step.GetOthers()) > 0 {
 		if g := s.tables.holder(req.Table, req.Hash); g.leads() && !g.replica.State().Settings.Deleted {
 			formTeam(s, g, from, req)

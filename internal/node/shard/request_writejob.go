@@ -165,8 +165,8 @@ func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *
 			break
 		}
 		if change := e.Command.GetChange(); change != nil {
-			size := change.SizeVT() // only the last is logged
-			changeBytes, work.bytes = size, work.bytes+changeBytes-size
+			size := change.SizeVT() - len(change.Patches) // only the last is logged, but with the patches of all
+			changeBytes, work.bytes = size, work.bytes+changeBytes-size-len(change.Patches)
 		}
 		state, it.evaluations = state.After(e.Command), append(it.evaluations, e)
 		work.left, work.bytes = work.left-e.Effort, work.bytes-len(e.Command.GetResult())
@@ -313,12 +313,16 @@ func (j *writeJob) payForEntry() bool {
 }
 
 // pricedBytes leaves out what an entry, which may be nil, holds for a backup, since that must get no write refused.
+// A lone write's patch is free, and may double its entry. So may a crowd's.
 func pricedBytes(entry *wire.WriteCommand) int {
-	bytes := entry.SizeVT() - entry.GetUndo().SizeVT()
-	for _, it := range entry.GetOtherItems() {
-		bytes -= it.Undo.SizeVT()
+	if entry == nil {
+		return 0
 	}
-	return bytes
+	bytes, patches := entry.SizeVT(), 0
+	for it := range entry.Items {
+		bytes, patches = bytes-it.Undo.SizeVT(), patches+len(it.Change.GetPatches())
+	}
+	return max(bytes-patches, bytes/2)
 }
 
 // propose logs together all that has been evaluated since the group's last turn.
@@ -337,6 +341,7 @@ func (w *writeQueues) propose() {
 			j.items[0].commands(add)
 		}
 	}
+	date(l.g, commands...)
 	proposed := len(commands) == 0 || l.g.replica.AsLeader().Propose(l.s.now, commands...)
 	for _, j := range jobs {
 		if proposed {

@@ -235,6 +235,7 @@ func (w *writeQueues) applied(cmd *wire.WriteCommand, took bool) {
 		}
 		if w.l.locks.applied(it, took); took {
 			for _, c := range commitments {
+				c.CommitUs = partition.CommitTime(it)
 				w.l.settler.keep(it.Hash, c)
 			}
 		}

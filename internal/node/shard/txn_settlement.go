@@ -44,7 +44,7 @@ func (q asked) answer(logged bool) {
 		s.host.peers.watchClosely(s.now, g) // its leader may have gone silent
 		made := partition.CommitmentOf(s.host.disk, q.Asked.Table, q.Asked.Hash, q.Attempt)
 		if made != nil && q.Kind == wire.Settlement_ASK_OUTCOME { // there may be no majority, and it takes none to tell what has been applied
-			q.tell(g, made.Reasons)
+			q.tell(g, made.Reasons, made.CommitUs)
 		} else if leader, _ := g.replica.Leader(); leader != 0 {
 			q.reply(wire.Settlement_ELSEWHERE, g)
 		}
@@ -59,7 +59,7 @@ func (q asked) answer(logged bool) {
 	made := z.find(q.Asked.Hash, q.Attempt)
 	switch outcome := q.Kind == wire.Settlement_ASK_OUTCOME; {
 	case outcome && made != nil:
-		q.tell(g, made.reasons)
+		q.tell(g, made.reasons, made.commitUs)
 	case outcome && q.Epoch < st.Transactions.GetSalvagedIn():
 		q.reply(wire.Settlement_OUTCOME_LOST, g)
 	case st.Settings.Deleted, outcome && q.Epoch < st.Transactions.GetEpoch():
@@ -75,18 +75,21 @@ func (q asked) answer(logged bool) {
 	}
 }
 
-// tell answers from a commitment that has these reasons.
-func (q asked) tell(g *group, reasons wire.Reasons) {
+// tell answers from a commitment.
+func (q asked) tell(g *group, reasons wire.Reasons, commitUs uint64) {
 	if len(reasons) > 0 {
-		q.reply(wire.Settlement_ABORTED, g, reasons...)
+		q.send(g, &wire.Settlement{Kind: wire.Settlement_ABORTED, Reasons: reasons})
 	} else {
-		q.reply(wire.Settlement_COMMITTED, g)
+		q.send(g, &wire.Settlement{Kind: wire.Settlement_COMMITTED, CommitUs: commitUs})
 	}
 }
 
 // reply accepts a nil group.
-func (q asked) reply(kind wire.Settlement_Kind, g *group, reasons ...byte) {
-	sendSettlement(q.s, q.from, q.Asker.Table, &wire.Settlement{Kind: kind, Attempt: q.Attempt, Asker: q.Asker, Asked: q.Asked, Holder: g.applied(), Reasons: reasons, Via: q.Via})
+func (q asked) reply(kind wire.Settlement_Kind, g *group) { q.send(g, &wire.Settlement{Kind: kind}) }
+
+func (q asked) send(g *group, answer *wire.Settlement) {
+	answer.Attempt, answer.Asker, answer.Asked, answer.Holder, answer.Via = q.Attempt, q.Asker, q.Asked, g.applied(), q.Via
+	sendSettlement(q.s, q.from, q.Asker.Table, answer)
 }
 
 // hasAny reports whether an attempt has a lock under a hash.

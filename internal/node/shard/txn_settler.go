@@ -40,8 +40,9 @@ type attemptAt struct{ hash, attempt uint64 }
 
 // A commitment has a question for each hash that may still have one of its locks. With none left it can be forgotten.
 type commitment struct {
-	open    []question
-	reasons wire.Reasons // if the attempt has cancelled its transaction
+	open     []question
+	reasons  wire.Reasons // if the attempt has cancelled its transaction
+	commitUs uint64
 }
 
 // A question is one that is asked until it has an answer.
@@ -75,7 +76,7 @@ func (z *settler) keep(hash uint64, made *wire.Commitment) {
 	if z.commitments == nil {
 		z.commitments = map[attemptAt]*commitment{}
 	}
-	c := &commitment{reasons: made.Reasons}
+	c := &commitment{reasons: made.Reasons, commitUs: made.CommitUs}
 	for _, party := range made.Locked {
 		c.open = append(c.open, z.newQuestion(party, staleCommitment))
 	}
@@ -300,7 +301,7 @@ func (z *settler) release(lock *heldLock, outcome *wire.Settlement) {
 	step := &wire.Step{Role: wire.Step_ABORT, Attempt: lock.Attempt, Reasons: outcome.Reasons}
 	lock.releasing = true
 	if outcome.Kind == wire.Settlement_COMMITTED {
-		step.Role = wire.Step_COMMIT
+		step.Role, step.AfterUs = wire.Step_COMMIT, outcome.CommitUs
 	}
 	z.l.s.stats.LocksSettled++
 	z.l.s.request(lock, &wire.Request{Table: z.l.g.name.Table, Hash: lock.hash, Kind: wire.Request_WRITE, Key: lock.key, Step: step})

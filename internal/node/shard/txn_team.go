@@ -25,7 +25,8 @@ type team struct {
 	ready    []*call
 	queues   []*itemQueue // for each member, while it waits for its turn
 	result   wire.StepResult
-	answered int // members
+	commitUs uint64 // as the first member has it
+	answered int    // members
 	over     bool
 }
 
@@ -152,6 +153,9 @@ func (t *team) Reply(r *wire.Reply, flow queue.Flow) {
 	if r.Status == wire.Reply_DONE {
 		var own wire.StepResult
 		must(own.UnmarshalVT(r.Body))
+		if r.Id == 0 {
+			t.commitUs = r.TimestampUs
+		}
 		if t.answered++; len(own.Parts) == 0 || t.others != nil {
 			own.Item = uint32(r.Id)
 			r.Body = encodeResult(&own)
@@ -167,7 +171,7 @@ func (t *team) Reply(r *wire.Reply, flow queue.Flow) {
 			r.Body = encodeResult(&t.result)
 		}
 	}
-	t.over, r.Id, r.Part = true, t.id, uint32(r.Id)
+	t.over, r.Id, r.Part, r.TimestampUs = true, t.id, uint32(r.Id), t.commitUs
 	t.client.Reply(r, flow)
 	for _, c := range t.members {
 		if !c.inLog() {

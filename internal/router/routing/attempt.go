@@ -35,6 +35,8 @@ type attempt struct {
 	stepTime  time.Duration // of its first prepare of a cold item, which as a rule has waited for no lock
 	awaited   int           // replies to those being prepared
 
+	afterUs uint64 // the latest timestamp among its locks, and then its commit time
+
 	status  wire.StepResult_Status // the last of the final ones that its steps have met, in their order
 	stopped *part                  // the first that could not be prepared
 	refusal *wire.Reply            // that one's, if another attempt would do no better
@@ -150,6 +152,7 @@ func (a *attempt) inTurn(parts []*part) bool {
 func (a *attempt) prepared(p *part, reply *wire.Reply) {
 	result := resultIn(reply)
 	a.hear(result)
+	a.afterUs = max(a.afterUs, reply.TimestampUs)
 	switch status := result.GetStatus(); {
 	case result == nil:
 		if reply.Status == wire.Reply_UNKNOWN {
@@ -227,6 +230,7 @@ func (a *attempt) decide() {
 	step.Insists = !a.writes || slices.ContainsFunc(a.deciders, func(p *part) bool { return p.sentBack })
 	if a.writes {
 		a.addReasons(step)
+		step.AfterUs = a.afterUs
 	}
 	for _, p := range a.deciders[1:] {
 		step.Others = append(step.Others, &wire.Step_Item{Hash: p.req.Hash, Key: p.req.Key, Body: p.req.Body, Units: p.leastPrice(), Heat: p.req.Heat, Shed: p.req.Shed, Follows: p.follows})
@@ -271,6 +275,7 @@ func (a *attempt) decided(decisive bool, reply *wire.Reply, doubted bool) {
 	}
 	switch {
 	case decisive && (status == wire.StepResult_OK || status == wire.StepResult_DECIDED):
+		a.afterUs = reply.TimestampUs
 		a.carryOut()
 	case !decisive || !doubted || status == wire.StepResult_VOID:
 		a.abort()

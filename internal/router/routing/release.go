@@ -42,7 +42,7 @@ func (a *attempt) carryOut() {
 		role = wire.Step_ABORT
 	}
 	for _, p := range a.locked {
-		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: role, Attempt: a.id, Reasons: a.reasons}, func(reply *wire.Reply) {
+		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: role, Attempt: a.id, Reasons: a.reasons, AfterUs: a.afterUs}, func(reply *wire.Reply) {
 			if reply.Status != wire.Reply_DONE {
 				return
 			}

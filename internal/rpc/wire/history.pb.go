@@ -29,7 +29,7 @@ type HistorySettings struct {
 	// The version of the settings that last began, ended or resharded the history. A partition never returns to an earlier era.
 	Era           uint64 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
 	Shards        uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`                        // equal ranges of hashes, fixed for the era; zero if nothing is filed in it
-	KeepHours     uint32 `protobuf:"varint,3,opt,name=keep_hours,json=keepHours,proto3" json:"keep_hours,omitempty"` // for the rows of every era
+	KeepS         uint32 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`             // the retention, for the rows of every era
 	OldestEra     uint64 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // nobody reads an earlier one any more, so their rows go at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -79,9 +79,9 @@ func (x *HistorySettings) GetShards() uint32 {
 	return 0
 }
 
-func (x *HistorySettings) GetKeepHours() uint32 {
+func (x *HistorySettings) GetKeepS() uint32 {
 	if x != nil {
-		return x.KeepHours
+		return x.KeepS
 	}
 	return 0
 }
@@ -95,15 +95,13 @@ func (x *HistorySettings) GetOldestEra() uint64 {
 
 // HistoryState is a part of PartitionState.
 type HistoryState struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Era    uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // in which rows are filed now
-	Shards uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	// These two are bounds, since the pieces of a split inherit them:
-	LatestUs      uint64 `protobuf:"varint,3,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`       // no row or mark is later
-	EarliestUs    uint64 `protobuf:"varint,4,opt,name=earliest_us,json=earliestUs,proto3" json:"earliest_us,omitempty"` // no row is earlier; zero if there is none
-	Bytes         int64  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`                             // of its rows; an estimate
-	OldestEra     uint64 `protobuf:"varint,6,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`    // no row or mark is of an earlier one
-	SalvagedTo    uint64 `protobuf:"varint,7,opt,name=salvaged_to,json=salvagedTo,proto3" json:"salvaged_to,omitempty"` // if not zero, its era goes on only until the entry with this index
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // in which rows are filed now
+	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	OldestEra     uint64                 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // no row or mark is of an earlier one
+	LatestUs      uint64                 `protobuf:"varint,4,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`    // no row or mark is later
+	Volumes       []*HistoryVolume       `protobuf:"bytes,5,rep,name=volumes,proto3" json:"volumes,omitempty"`                       // in the order of their latest_ms
+	TrimmedMs     uint64                 `protobuf:"varint,6,opt,name=trimmed_ms,json=trimmedMs,proto3" json:"trimmed_ms,omitempty"` // by the partition's clock: no mark has been made since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,27 +150,6 @@ func (x *HistoryState) GetShards() uint32 {
 	return 0
 }
 
-func (x *HistoryState) GetLatestUs() uint64 {
-	if x != nil {
-		return x.LatestUs
-	}
-	return 0
-}
-
-func (x *HistoryState) GetEarliestUs() uint64 {
-	if x != nil {
-		return x.EarliestUs
-	}
-	return 0
-}
-
-func (x *HistoryState) GetBytes() int64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
 func (x *HistoryState) GetOldestEra() uint64 {
 	if x != nil {
 		return x.OldestEra
@@ -180,9 +157,92 @@ func (x *HistoryState) GetOldestEra() uint64 {
 	return 0
 }
 
-func (x *HistoryState) GetSalvagedTo() uint64 {
+func (x *HistoryState) GetLatestUs() uint64 {
 	if x != nil {
-		return x.SalvagedTo
+		return x.LatestUs
+	}
+	return 0
+}
+
+func (x *HistoryState) GetVolumes() []*HistoryVolume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *HistoryState) GetTrimmedMs() uint64 {
+	if x != nil {
+		return x.TrimmedMs
+	}
+	return 0
+}
+
+// A HistoryVolume stands for the rows that were filed in one stretch of time, and so expire together.
+type HistoryVolume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstUs       uint64                 `protobuf:"varint,1,opt,name=first_us,json=firstUs,proto3" json:"first_us,omitempty"`    // none of them is earlier
+	LatestMs      uint64                 `protobuf:"varint,2,opt,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"` // by the partition's clock: none was filed later
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                       // an estimate, after a split
+	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`                           // none is of a later one; zero for the present one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryVolume) Reset() {
+	*x = HistoryVolume{}
+	mi := &file_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryVolume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryVolume) ProtoMessage() {}
+
+func (x *HistoryVolume) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryVolume.ProtoReflect.Descriptor instead.
+func (*HistoryVolume) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryVolume) GetFirstUs() uint64 {
+	if x != nil {
+		return x.FirstUs
+	}
+	return 0
+}
+
+func (x *HistoryVolume) GetLatestMs() uint64 {
+	if x != nil {
+		return x.LatestMs
+	}
+	return 0
+}
+
+func (x *HistoryVolume) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *HistoryVolume) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -206,7 +266,7 @@ type HistoryRow struct {
 
 func (x *HistoryRow) Reset() {
 	*x = HistoryRow{}
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +278,7 @@ func (x *HistoryRow) String() string {
 func (*HistoryRow) ProtoMessage() {}
 
 func (x *HistoryRow) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +291,7 @@ func (x *HistoryRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
 func (*HistoryRow) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{2}
+	return file_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryRow) GetHome() uint64 {
@@ -315,7 +375,7 @@ type HistoryRead struct {
 
 func (x *HistoryRead) Reset() {
 	*x = HistoryRead{}
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +387,7 @@ func (x *HistoryRead) String() string {
 func (*HistoryRead) ProtoMessage() {}
 
 func (x *HistoryRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +400,7 @@ func (x *HistoryRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRead.ProtoReflect.Descriptor instead.
 func (*HistoryRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{3}
+	return file_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistoryRead) GetEra() uint64 {
@@ -412,7 +472,7 @@ type HistoryResult struct {
 
 func (x *HistoryResult) Reset() {
 	*x = HistoryResult{}
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +484,7 @@ func (x *HistoryResult) String() string {
 func (*HistoryResult) ProtoMessage() {}
 
 func (x *HistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +497,7 @@ func (x *HistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResult.ProtoReflect.Descriptor instead.
 func (*HistoryResult) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{4}
+	return file_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryResult) GetLastHash() uint64 {
@@ -500,17 +560,15 @@ func (x *HistoryResult) GetEraDropped() bool {
 type TrimStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runs          []*TrimStep_Run        `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                             // that are left, less those that the state had when the step began
-	EarliestUs    uint64                 `protobuf:"varint,3,opt,name=earliest_us,json=earliestUs,proto3" json:"earliest_us,omitempty"` // as in HistoryState, of the rows that the state then had, or else the next timestamp
-	LatestUs      uint64                 `protobuf:"varint,4,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`       // the state's, then
-	OldestEra     uint64                 `protobuf:"varint,5,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`
+	BeforeMs      uint64                 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`    // the volumes whose latest_ms is less are gone
+	OldestEra     uint64                 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // and so are those of earlier eras
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrimStep) Reset() {
 	*x = TrimStep{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +580,7 @@ func (x *TrimStep) String() string {
 func (*TrimStep) ProtoMessage() {}
 
 func (x *TrimStep) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +593,7 @@ func (x *TrimStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimStep.ProtoReflect.Descriptor instead.
 func (*TrimStep) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TrimStep) GetRuns() []*TrimStep_Run {
@@ -545,23 +603,9 @@ func (x *TrimStep) GetRuns() []*TrimStep_Run {
 	return nil
 }
 
-func (x *TrimStep) GetBytes() int64 {
+func (x *TrimStep) GetBeforeMs() uint64 {
 	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *TrimStep) GetEarliestUs() uint64 {
-	if x != nil {
-		return x.EarliestUs
-	}
-	return 0
-}
-
-func (x *TrimStep) GetLatestUs() uint64 {
-	if x != nil {
-		return x.LatestUs
+		return x.BeforeMs
 	}
 	return 0
 }
@@ -580,14 +624,13 @@ type TrimStep_Run struct {
 	Era           uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
 	ThroughUs     uint64                 `protobuf:"varint,3,opt,name=through_us,json=throughUs,proto3" json:"through_us,omitempty"`
 	Unmarked      bool                   `protobuf:"varint,4,opt,name=unmarked,proto3" json:"unmarked,omitempty"` // it keeps no mark of them either
-	Long          bool                   `protobuf:"varint,5,opt,name=long,proto3" json:"long,omitempty"`         // they are too many to be deleted one by one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrimStep_Run) Reset() {
 	*x = TrimStep_Run{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +642,7 @@ func (x *TrimStep_Run) String() string {
 func (*TrimStep_Run) ProtoMessage() {}
 
 func (x *TrimStep_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +655,7 @@ func (x *TrimStep_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimStep_Run.ProtoReflect.Descriptor instead.
 func (*TrimStep_Run) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5, 0}
+	return file_history_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *TrimStep_Run) GetHome() uint64 {
@@ -643,36 +686,31 @@ func (x *TrimStep_Run) GetUnmarked() bool {
 	return false
 }
 
-func (x *TrimStep_Run) GetLong() bool {
-	if x != nil {
-		return x.Long
-	}
-	return false
-}
-
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\vheatsink.v1\"y\n" +
+	"\rhistory.proto\x12\vheatsink.v1\"q\n" +
 	"\x0fHistorySettings\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x15\n" +
+	"\x06keep_s\x18\x03 \x01(\rR\x05keepS\x12\x1d\n" +
+	"\n" +
+	"oldest_era\x18\x04 \x01(\x04R\toldestEra\"\xc9\x01\n" +
+	"\fHistoryState\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1d\n" +
 	"\n" +
-	"keep_hours\x18\x03 \x01(\rR\tkeepHours\x12\x1d\n" +
+	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12\x1b\n" +
+	"\tlatest_us\x18\x04 \x01(\x04R\blatestUs\x124\n" +
+	"\avolumes\x18\x05 \x03(\v2\x1a.heatsink.v1.HistoryVolumeR\avolumes\x12\x1d\n" +
 	"\n" +
-	"oldest_era\x18\x04 \x01(\x04R\toldestEra\"\xcc\x01\n" +
-	"\fHistoryState\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1b\n" +
-	"\tlatest_us\x18\x03 \x01(\x04R\blatestUs\x12\x1f\n" +
-	"\vearliest_us\x18\x04 \x01(\x04R\n" +
-	"earliestUs\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x1d\n" +
-	"\n" +
-	"oldest_era\x18\x06 \x01(\x04R\toldestEra\x12\x1f\n" +
-	"\vsalvaged_to\x18\a \x01(\x04R\n" +
-	"salvagedTo\"\xe8\x01\n" +
+	"trimmed_ms\x18\x06 \x01(\x04R\ttrimmedMs\"o\n" +
+	"\rHistoryVolume\x12\x19\n" +
+	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x1b\n" +
+	"\tlatest_ms\x18\x02 \x01(\x04R\blatestMs\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\"\xe8\x01\n" +
 	"\n" +
 	"HistoryRow\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\x06R\x04home\x12!\n" +
@@ -705,22 +743,18 @@ const file_history_proto_rawDesc = "" +
 	"trimmed_us\x18\x06 \x01(\x04R\ttrimmedUs\x12!\n" +
 	"\ftrimmed_home\x18\a \x01(\x06R\vtrimmedHome\x12\x1f\n" +
 	"\vera_dropped\x18\b \x01(\bR\n" +
-	"eraDropped\"\xa8\x02\n" +
+	"eraDropped\"\xdd\x01\n" +
 	"\bTrimStep\x12-\n" +
-	"\x04runs\x18\x01 \x03(\v2\x19.heatsink.v1.TrimStep.RunR\x04runs\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1f\n" +
-	"\vearliest_us\x18\x03 \x01(\x04R\n" +
-	"earliestUs\x12\x1b\n" +
-	"\tlatest_us\x18\x04 \x01(\x04R\blatestUs\x12\x1d\n" +
+	"\x04runs\x18\x01 \x03(\v2\x19.heatsink.v1.TrimStep.RunR\x04runs\x12\x1b\n" +
+	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x12\x1d\n" +
 	"\n" +
-	"oldest_era\x18\x05 \x01(\x04R\toldestEra\x1az\n" +
+	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x1af\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\x06R\x04home\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1d\n" +
 	"\n" +
 	"through_us\x18\x03 \x01(\x04R\tthroughUs\x12\x1a\n" +
-	"\bunmarked\x18\x04 \x01(\bR\bunmarked\x12\x12\n" +
-	"\x04long\x18\x05 \x01(\bR\x04longB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\bunmarked\x18\x04 \x01(\bR\bunmarkedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once
@@ -734,24 +768,26 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_history_proto_goTypes = []any{
 	(*HistorySettings)(nil), // 0: heatsink.v1.HistorySettings
 	(*HistoryState)(nil),    // 1: heatsink.v1.HistoryState
-	(*HistoryRow)(nil),      // 2: heatsink.v1.HistoryRow
-	(*HistoryRead)(nil),     // 3: heatsink.v1.HistoryRead
-	(*HistoryResult)(nil),   // 4: heatsink.v1.HistoryResult
-	(*TrimStep)(nil),        // 5: heatsink.v1.TrimStep
-	(*TrimStep_Run)(nil),    // 6: heatsink.v1.TrimStep.Run
+	(*HistoryVolume)(nil),   // 2: heatsink.v1.HistoryVolume
+	(*HistoryRow)(nil),      // 3: heatsink.v1.HistoryRow
+	(*HistoryRead)(nil),     // 4: heatsink.v1.HistoryRead
+	(*HistoryResult)(nil),   // 5: heatsink.v1.HistoryResult
+	(*TrimStep)(nil),        // 6: heatsink.v1.TrimStep
+	(*TrimStep_Run)(nil),    // 7: heatsink.v1.TrimStep.Run
 }
 var file_history_proto_depIdxs = []int32{
-	2, // 0: heatsink.v1.HistoryResult.rows:type_name -> heatsink.v1.HistoryRow
-	6, // 1: heatsink.v1.TrimStep.runs:type_name -> heatsink.v1.TrimStep.Run
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: heatsink.v1.HistoryState.volumes:type_name -> heatsink.v1.HistoryVolume
+	3, // 1: heatsink.v1.HistoryResult.rows:type_name -> heatsink.v1.HistoryRow
+	7, // 2: heatsink.v1.TrimStep.runs:type_name -> heatsink.v1.TrimStep.Run
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -765,7 +801,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,7 @@ func (m *HistorySettings) CloneVT() *HistorySettings {
 	r := new(HistorySettings)
 	r.Era = m.Era
 	r.Shards = m.Shards
-	r.KeepHours = m.KeepHours
+	r.KeepS = m.KeepS
 	r.OldestEra = m.OldestEra
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -47,11 +47,16 @@ func (m *HistoryState) CloneVT() *HistoryState {
 	r := new(HistoryState)
 	r.Era = m.Era
 	r.Shards = m.Shards
-	r.LatestUs = m.LatestUs
-	r.EarliestUs = m.EarliestUs
-	r.Bytes = m.Bytes
 	r.OldestEra = m.OldestEra
-	r.SalvagedTo = m.SalvagedTo
+	r.LatestUs = m.LatestUs
+	r.TrimmedMs = m.TrimmedMs
+	if rhs := m.Volumes; rhs != nil {
+		tmpContainer := make([]*HistoryVolume, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Volumes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -60,6 +65,26 @@ func (m *HistoryState) CloneVT() *HistoryState {
 }
 
 func (m *HistoryState) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *HistoryVolume) CloneVT() *HistoryVolume {
+	if m == nil {
+		return (*HistoryVolume)(nil)
+	}
+	r := new(HistoryVolume)
+	r.FirstUs = m.FirstUs
+	r.LatestMs = m.LatestMs
+	r.Bytes = m.Bytes
+	r.Era = m.Era
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HistoryVolume) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -162,7 +187,6 @@ func (m *TrimStep_Run) CloneVT() *TrimStep_Run {
 	r.Era = m.Era
 	r.ThroughUs = m.ThroughUs
 	r.Unmarked = m.Unmarked
-	r.Long = m.Long
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -179,9 +203,7 @@ func (m *TrimStep) CloneVT() *TrimStep {
 		return (*TrimStep)(nil)
 	}
 	r := new(TrimStep)
-	r.Bytes = m.Bytes
-	r.EarliestUs = m.EarliestUs
-	r.LatestUs = m.LatestUs
+	r.BeforeMs = m.BeforeMs
 	r.OldestEra = m.OldestEra
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*TrimStep_Run, len(rhs))
@@ -213,7 +235,7 @@ func (this *HistorySettings) EqualVT(that *HistorySettings) bool {
 	if this.Shards != that.Shards {
 		return false
 	}
-	if this.KeepHours != that.KeepHours {
+	if this.KeepS != that.KeepS {
 		return false
 	}
 	if this.OldestEra != that.OldestEra {
@@ -241,19 +263,30 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 	if this.Shards != that.Shards {
 		return false
 	}
-	if this.LatestUs != that.LatestUs {
-		return false
-	}
-	if this.EarliestUs != that.EarliestUs {
-		return false
-	}
-	if this.Bytes != that.Bytes {
-		return false
-	}
 	if this.OldestEra != that.OldestEra {
 		return false
 	}
-	if this.SalvagedTo != that.SalvagedTo {
+	if this.LatestUs != that.LatestUs {
+		return false
+	}
+	if len(this.Volumes) != len(that.Volumes) {
+		return false
+	}
+	for i, vx := range this.Volumes {
+		vy := that.Volumes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HistoryVolume{}
+			}
+			if q == nil {
+				q = &HistoryVolume{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.TrimmedMs != that.TrimmedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -261,6 +294,34 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 
 func (this *HistoryState) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*HistoryState)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HistoryVolume) EqualVT(that *HistoryVolume) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FirstUs != that.FirstUs {
+		return false
+	}
+	if this.LatestMs != that.LatestMs {
+		return false
+	}
+	if this.Bytes != that.Bytes {
+		return false
+	}
+	if this.Era != that.Era {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HistoryVolume) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HistoryVolume)
 	if !ok {
 		return false
 	}
@@ -418,9 +479,6 @@ func (this *TrimStep_Run) EqualVT(that *TrimStep_Run) bool {
 	if this.Unmarked != that.Unmarked {
 		return false
 	}
-	if this.Long != that.Long {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -454,13 +512,7 @@ func (this *TrimStep) EqualVT(that *TrimStep) bool {
 			}
 		}
 	}
-	if this.Bytes != that.Bytes {
-		return false
-	}
-	if this.EarliestUs != that.EarliestUs {
-		return false
-	}
-	if this.LatestUs != that.LatestUs {
+	if this.BeforeMs != that.BeforeMs {
 		return false
 	}
 	if this.OldestEra != that.OldestEra {
@@ -511,8 +563,8 @@ func (m *HistorySettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.KeepHours != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepHours))
+	if m.KeepS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepS))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -559,28 +611,30 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SalvagedTo != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedTo))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.OldestEra != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
+	if m.TrimmedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedMs))
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Bytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.EarliestUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestUs))
-		i--
-		dAtA[i] = 0x20
+	if len(m.Volumes) > 0 {
+		for iNdEx := len(m.Volumes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Volumes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.LatestUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.OldestEra != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -591,6 +645,59 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *HistoryVolume) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *HistoryVolume) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HistoryVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Bytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LatestMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -885,16 +992,6 @@ func (m *TrimStep_Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Long {
-		i--
-		if m.Long {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.Unmarked {
 		i--
 		if m.Unmarked {
@@ -957,20 +1054,10 @@ func (m *TrimStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.OldestEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
 		i--
-		dAtA[i] = 0x28
-	}
-	if m.LatestUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUs))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.EarliestUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestUs))
-		i--
 		dAtA[i] = 0x18
 	}
-	if m.Bytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
+	if m.BeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeMs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1001,8 +1088,8 @@ func (m *HistorySettings) SizeVT() (n int) {
 	if m.Shards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
 	}
-	if m.KeepHours != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepHours))
+	if m.KeepS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepS))
 	}
 	if m.OldestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
@@ -1023,20 +1110,42 @@ func (m *HistoryState) SizeVT() (n int) {
 	if m.Shards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
 	}
+	if m.OldestEra != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
+	}
 	if m.LatestUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestUs))
 	}
-	if m.EarliestUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestUs))
+	if len(m.Volumes) > 0 {
+		for _, e := range m.Volumes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.TrimmedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimmedMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *HistoryVolume) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FirstUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUs))
+	}
+	if m.LatestMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestMs))
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
-	if m.OldestEra != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
-	}
-	if m.SalvagedTo != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SalvagedTo))
+	if m.Era != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1168,9 +1277,6 @@ func (m *TrimStep_Run) SizeVT() (n int) {
 	if m.Unmarked {
 		n += 2
 	}
-	if m.Long {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1187,14 +1293,8 @@ func (m *TrimStep) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Bytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
-	}
-	if m.EarliestUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestUs))
-	}
-	if m.LatestUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestUs))
+	if m.BeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeMs))
 	}
 	if m.OldestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
@@ -1272,9 +1372,9 @@ func (m *HistorySettings) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepHours", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepS", wireType)
 			}
-			m.KeepHours = 0
+			m.KeepS = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1284,7 +1384,7 @@ func (m *HistorySettings) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.KeepHours |= uint32(b&0x7F) << shift
+				m.KeepS |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1399,6 +1499,25 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestEra", wireType)
+			}
+			m.OldestEra = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestEra |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestUs", wireType)
 			}
 			m.LatestUs = 0
@@ -1416,11 +1535,11 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarliestUs", wireType)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Volumes", wireType)
 			}
-			m.EarliestUs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1430,12 +1549,135 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarliestUs |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 5:
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Volumes = append(m.Volumes, &HistoryVolume{})
+			if err := m.Volumes[len(m.Volumes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedMs", wireType)
+			}
+			m.TrimmedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimmedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HistoryVolume) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HistoryVolume: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HistoryVolume: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUs", wireType)
+			}
+			m.FirstUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestMs", wireType)
+			}
+			m.LatestMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
 			}
@@ -1454,11 +1696,11 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldestEra", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
 			}
-			m.OldestEra = 0
+			m.Era = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1468,26 +1710,7 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OldestEra |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedTo", wireType)
-			}
-			m.SalvagedTo = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SalvagedTo |= uint64(b&0x7F) << shift
+				m.Era |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2230,26 +2453,6 @@ func (m *TrimStep_Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unmarked = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Long", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Long = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2337,9 +2540,9 @@ func (m *TrimStep) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeMs", wireType)
 			}
-			m.Bytes = 0
+			m.BeforeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2349,50 +2552,12 @@ func (m *TrimStep) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Bytes |= int64(b&0x7F) << shift
+				m.BeforeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarliestUs", wireType)
-			}
-			m.EarliestUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EarliestUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LatestUs", wireType)
-			}
-			m.LatestUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LatestUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestEra", wireType)
 			}
@@ -2502,9 +2667,9 @@ func (m *HistorySettings) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepHours", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepS", wireType)
 			}
-			m.KeepHours = 0
+			m.KeepS = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2514,7 +2679,7 @@ func (m *HistorySettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.KeepHours |= uint32(b&0x7F) << shift
+				m.KeepS |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2629,6 +2794,25 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestEra", wireType)
+			}
+			m.OldestEra = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestEra |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestUs", wireType)
 			}
 			m.LatestUs = 0
@@ -2646,11 +2830,11 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarliestUs", wireType)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Volumes", wireType)
 			}
-			m.EarliestUs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2660,12 +2844,135 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarliestUs |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 5:
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Volumes = append(m.Volumes, &HistoryVolume{})
+			if err := m.Volumes[len(m.Volumes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedMs", wireType)
+			}
+			m.TrimmedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimmedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HistoryVolume) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HistoryVolume: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HistoryVolume: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUs", wireType)
+			}
+			m.FirstUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestMs", wireType)
+			}
+			m.LatestMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
 			}
@@ -2684,11 +2991,11 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldestEra", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
 			}
-			m.OldestEra = 0
+			m.Era = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2698,26 +3005,7 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OldestEra |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedTo", wireType)
-			}
-			m.SalvagedTo = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SalvagedTo |= uint64(b&0x7F) << shift
+				m.Era |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3451,26 +3739,6 @@ func (m *TrimStep_Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unmarked = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Long", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Long = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3558,9 +3826,9 @@ func (m *TrimStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeMs", wireType)
 			}
-			m.Bytes = 0
+			m.BeforeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3570,50 +3838,12 @@ func (m *TrimStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Bytes |= int64(b&0x7F) << shift
+				m.BeforeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarliestUs", wireType)
-			}
-			m.EarliestUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EarliestUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LatestUs", wireType)
-			}
-			m.LatestUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LatestUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestEra", wireType)
 			}

@@ -1776,7 +1776,7 @@ type Command struct {
 	Proposal uint64                 `protobuf:"varint,1,opt,name=proposal,proto3" json:"proposal,omitempty"`              // lets the proposer find who waits; unique within a term
 	ClockMs  uint64                 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the partition's clock when this was proposed
 	Level    uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                  // the cluster's, until the partition has applied that
-	LeastUs  uint64                 `protobuf:"varint,8,opt,name=least_us,json=leastUs,proto3" json:"least_us,omitempty"` // the least that its first timestamp may be. Without it, and a history, a command takes none
+	LeastUs  uint64                 `protobuf:"varint,8,opt,name=least_us,json=leastUs,proto3" json:"least_us,omitempty"` // the least that its first timestamp may be; zero if it needs none
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Write

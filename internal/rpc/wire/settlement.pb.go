@@ -92,9 +92,10 @@ type Settlement struct {
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Asker         *Party                 `protobuf:"bytes,4,opt,name=asker,proto3" json:"asker,omitempty"` // an answer repeats both
 	Asked         *Party                 `protobuf:"bytes,5,opt,name=asked,proto3" json:"asked,omitempty"`
-	Holder        *Descriptor            `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"`     // in an answer: the partition that was asked
-	Via           string                 `protobuf:"bytes,70,opt,name=via,proto3" json:"via,omitempty"`          // the node that passes it on, if any. An answer repeats it
-	Reasons       []byte                 `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"` // with ABORTED: as in the Commitment, if the attempt has cancelled its transaction
+	Holder        *Descriptor            `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"`                        // in an answer: the partition that was asked
+	CommitUs      uint64                 `protobuf:"varint,140,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"` // with COMMITTED: as in the Commitment
+	Via           string                 `protobuf:"bytes,70,opt,name=via,proto3" json:"via,omitempty"`                             // the node that passes it on, if any. An answer repeats it
+	Reasons       []byte                 `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"`                    // with ABORTED: as in the Commitment, if the attempt has cancelled its transaction
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +172,13 @@ func (x *Settlement) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *Settlement) GetCommitUs() uint64 {
+	if x != nil {
+		return x.CommitUs
+	}
+	return 0
+}
+
 func (x *Settlement) GetVia() string {
 	if x != nil {
 		return x.Via
@@ -189,7 +197,7 @@ var File_settlement_proto protoreflect.FileDescriptor
 
 const file_settlement_proto_rawDesc = "" +
 	"\n" +
-	"\x10settlement.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x11transaction.proto\"\x96\x03\n" +
+	"\x10settlement.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x11transaction.proto\"\xb4\x03\n" +
 	"\n" +
 	"Settlement\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.heatsink.v1.Settlement.KindR\x04kind\x12\x18\n" +
@@ -197,7 +205,8 @@ const file_settlement_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05asker\x18\x04 \x01(\v2\x12.heatsink.v1.PartyR\x05asker\x12(\n" +
 	"\x05asked\x18\x05 \x01(\v2\x12.heatsink.v1.PartyR\x05asked\x12/\n" +
-	"\x06holder\x18\x06 \x01(\v2\x17.heatsink.v1.DescriptorR\x06holder\x12\x10\n" +
+	"\x06holder\x18\x06 \x01(\v2\x17.heatsink.v1.DescriptorR\x06holder\x12\x1c\n" +
+	"\tcommit_us\x18\x8c\x01 \x01(\x04R\bcommitUs\x12\x10\n" +
 	"\x03via\x18F \x01(\tR\x03via\x12\x19\n" +
 	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"t\n" +
 	"\x04Kind\x12\x0f\n" +

@@ -31,6 +31,7 @@ func (m *Settlement) CloneVT() *Settlement {
 	r.Asker = m.Asker.CloneVT()
 	r.Asked = m.Asked.CloneVT()
 	r.Holder = m.Holder.CloneVT()
+	r.CommitUs = m.CommitUs
 	r.Via = m.Via
 	if rhs := m.Reasons; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -73,6 +74,9 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		return false
 	}
 	if this.Via != that.Via {
+		return false
+	}
+	if this.CommitUs != that.CommitUs {
 		return false
 	}
 	if string(this.Reasons) != string(that.Reasons) {
@@ -126,6 +130,13 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x25
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.CommitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitUs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Via) > 0 {
 		i -= len(m.Via)
@@ -215,6 +226,9 @@ func (m *Settlement) SizeVT() (n int) {
 	l = len(m.Via)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitUs))
 	}
 	l = len(m.Reasons)
 	if l > 0 {
@@ -441,6 +455,25 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Via = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitUs", wireType)
+			}
+			m.CommitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)

@@ -313,6 +313,7 @@ type Step struct {
 	Locked        []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                                  // of a DECIDE: where it has been prepared
 	Others        []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                                 // of a DECIDE or a REVIEW
 	Attempts      []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                    // of a FORGET
+	AfterUs       uint64       `protobuf:"varint,16,opt,name=after_us,json=afterUs,proto3" json:"after_us,omitempty"`               // of a DECIDE: the latest timestamp among its locks. Of a COMMIT: the commit time
 	Cuts          *CutNumbers  `protobuf:"bytes,610,opt,name=cuts,proto3" json:"cuts,omitempty"`                                    // of a PREPARE, or a DECIDE that follows one: the attempt is void if the partition is at later ones
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -493,6 +494,13 @@ func (x *Step) GetAttempts() []uint64 {
 		return x.Attempts
 	}
 	return nil
+}
+
+func (x *Step) GetAfterUs() uint64 {
+	if x != nil {
+		return x.AfterUs
+	}
+	return 0
 }
 
 func (x *Step) GetCuts() *CutNumbers {
@@ -761,7 +769,8 @@ type Commitment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Locked        []*Party               `protobuf:"bytes,2,rep,name=locked,proto3" json:"locked,omitempty"`
-	Reasons       []byte                 `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"` // the Reasons for which it has cancelled it. If there are none, it has committed
+	CommitUs      uint64                 `protobuf:"varint,3,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"` // the first timestamp of the deciding entry. Applying that fills it in
+	Reasons       []byte                 `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"`                  // the Reasons for which it has cancelled it. If there are none, it has committed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +817,13 @@ func (x *Commitment) GetLocked() []*Party {
 		return x.Locked
 	}
 	return nil
+}
+
+func (x *Commitment) GetCommitUs() uint64 {
+	if x != nil {
+		return x.CommitUs
+	}
+	return 0
 }
 
 func (x *Commitment) GetReasons() []byte {
@@ -1110,7 +1126,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\xf0\a\n" +
+	"\bTOO_LATE\x10\x03\"\x8b\b\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -1136,7 +1152,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06locked\x18\t \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12.\n" +
 	"\x06others\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.Step.ItemR\x06others\x12\x1a\n" +
-	"\battempts\x18\v \x03(\x06R\battempts\x12,\n" +
+	"\battempts\x18\v \x03(\x06R\battempts\x12\x19\n" +
+	"\bafter_us\x18\x10 \x01(\x04R\aafterUs\x12,\n" +
 	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\x1a\x98\x01\n" +
 	"\x04Item\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
@@ -1196,11 +1213,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06anchor\x18\x03 \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\fR\x05write\x12\x13\n" +
 	"\x04slow\x18\xf2\x02 \x01(\bR\x04slow\x12,\n" +
-	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\"m\n" +
+	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\"\x8a\x01\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12*\n" +
-	"\x06locked\x18\x02 \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12\x19\n" +
+	"\x06locked\x18\x02 \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12\x1b\n" +
+	"\tcommit_us\x18\x03 \x01(\x04R\bcommitUs\x12\x19\n" +
 	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"I\n" +
 	"\x10TransactionState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +

@@ -122,6 +122,7 @@ func (m *Step) CloneVT() *Step {
 	r.Refunds = m.Refunds
 	r.OtherDigest = m.OtherDigest
 	r.Anchor = m.Anchor.CloneVT()
+	r.AfterUs = m.AfterUs
 	r.Cuts = m.Cuts.CloneVT()
 	if rhs := m.Reasons; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -253,6 +254,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	}
 	r := new(Commitment)
 	r.Attempt = m.Attempt
+	r.CommitUs = m.CommitUs
 	if rhs := m.Locked; rhs != nil {
 		tmpContainer := make([]*Party, len(rhs))
 		for k, v := range rhs {
@@ -505,6 +507,9 @@ func (this *Step) EqualVT(that *Step) bool {
 	if this.Refunds != that.Refunds {
 		return false
 	}
+	if this.AfterUs != that.AfterUs {
+		return false
+	}
 	if this.PlainDigest != that.PlainDigest {
 		return false
 	}
@@ -686,6 +691,9 @@ func (this *Commitment) EqualVT(that *Commitment) bool {
 				return false
 			}
 		}
+	}
+	if this.CommitUs != that.CommitUs {
+		return false
 	}
 	if string(this.Reasons) != string(that.Reasons) {
 		return false
@@ -1062,6 +1070,13 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.AfterUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Refunds {
 		i--
@@ -1472,6 +1487,11 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.CommitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Locked) > 0 {
 		for iNdEx := len(m.Locked) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Locked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1729,6 +1749,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.Refunds {
 		n += 2
 	}
+	if m.AfterUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterUs))
+	}
 	if m.PlainDigest {
 		n += 3
 	}
@@ -1869,6 +1892,9 @@ func (m *Commitment) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitUs))
 	}
 	l = len(m.Reasons)
 	if l > 0 {
@@ -2715,6 +2741,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refunds = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterUs", wireType)
+			}
+			m.AfterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
@@ -3583,6 +3628,25 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitUs", wireType)
+			}
+			m.CommitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)
@@ -4711,6 +4775,25 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Refunds = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterUs", wireType)
+			}
+			m.AfterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
@@ -5571,6 +5654,25 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitUs", wireType)
+			}
+			m.CommitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)

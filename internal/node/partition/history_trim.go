@@ -1,0 +1,148 @@
+package partition
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/history"
+	"heatsink/internal/rpc/wire"
+)
+
+// A row's age is told by the partition's clock, which never leads real time, and not by its timestamp, which is only as right as
+// wall clocks were. The state lists a few volumes, each with the time by which its rows were filed. Once that is the retention ago, a
+// sweep deletes from each run what is earlier than all the other volumes.
+//
+// The last row that a run loses leaves a mark: an empty value under its key. So a reader that begins before a
+// record which is gone meets a mark, and no other reader does.
+const (
+	// Rows outlast their retention by up to one part in so many. The state is stored after every batch of entries, so it must stay small.
+	volumesInRetention = 8
+	maxVolumes         = volumesInRetention + 4
+)
+
+func retentionMs(st *wire.PartitionState) uint64 {
+	const unknown = 7 * 24 * 60 * 60 // an old catalog's settings may have none. This is the longest that an owner can choose
+	return 1000 * uint64(cmp.Or(st.Settings.GetHistory().GetKeepS(), unknown))
+}
+
+// volumeOfRow returns the volume for a row that is filed now.
+func volumeOfRow(st *wire.PartitionState, firstUs uint64) *wire.HistoryVolume {
+	h, spanMs := st.History, retentionMs(st)/volumesInRetention
+	if n := len(h.Volumes); n == 0 || h.Volumes[n-1].Era != 0 || h.Volumes[n-1].LatestMs/spanMs != st.ClockMs/spanMs {
+		boundVolumes(h)
+		h.Volumes = append(h.Volumes, &wire.HistoryVolume{FirstUs: firstUs})
+	}
+	open := h.Volumes[len(h.Volumes)-1]
+	open.LatestMs = st.ClockMs
+	return open
+}
+
+// boundVolumes leaves room for one more, by joining those that are closest in age.
+func boundVolumes(h *wire.HistoryState) {
+	for len(h.Volumes) >= maxVolumes {
+		gap := func(i int) uint64 { return h.Volumes[i+1].LatestMs - h.Volumes[i].LatestMs }
+		at := 0
+		for i := range len(h.Volumes) - 1 {
+			if gap(i) < gap(at) {
+				at = i
+			}
+		}
+		older, newer := h.Volumes[at], h.Volumes[at+1]
+		newer.FirstUs, newer.Bytes = min(older.FirstUs, newer.FirstUs), older.Bytes+newer.Bytes
+		if newer.Era = max(cmp.Or(older.Era, h.Era), cmp.Or(newer.Era, h.Era)); newer.Era == h.Era {
+			newer.Era = 0
+		}
+		h.Volumes = slices.Delete(h.Volumes, at, at+1)
+	}
+}
+
+// oldestEraOf returns the first era that may still be read.
+func oldestEraOf(st *wire.PartitionState) uint64 {
+	return max(st.History.GetOldestEra(), min(st.Settings.GetHistory().GetOldestEra(), eraOf(st)))
+}
+
+// untilTrim returns how long it is until some rows may go, if there are any.
+func untilTrim(st *wire.PartitionState, clockMs uint64) (ms int64, ok bool) {
+	switch h := st.History; {
+	case h != nil && oldestEraOf(st) > h.OldestEra:
+		return 0, true
+	case len(h.GetVolumes()) == 0:
+		return 0, false
+	default:
+		// Time that no entry records is lost with the leader. So an idle partition logs a sweep for each volume's worth.
+		due := min(h.Volumes[0].LatestMs+retentionMs(st)+1, st.ClockMs+retentionMs(st)/volumesInRetention)
+		return int64(due - clockMs), true
+	}
+}
+
+func trims(step *wire.TrimStep, h *wire.HistoryState, v *wire.HistoryVolume) bool {
+	return v.LatestMs < step.BeforeMs || cmp.Or(v.Era, h.Era) < step.OldestEra
+}
+
+// planTrim reads two keys of each run.
+func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64) *wire.TrimStep {
+	h, throughUs := st.History, st.TimestampUs
+	step := &wire.TrimStep{BeforeMs: clockMs - min(clockMs, retentionMs(st)), OldestEra: oldestEraOf(st)}
+	due := step.OldestEra > h.OldestEra
+	for _, v := range h.Volumes {
+		if trims(step, h, v) {
+			due = true
+		} else {
+			throughUs = min(throughUs, v.FirstUs-1)
+		}
+	}
+	if !due {
+		return nil
+	}
+	var marks []*wire.TrimStep_Run
+	for _, r := range runsIn(disk, st.Desc.Table, st.Desc.Range()) {
+		if r.era < step.OldestEra {
+			step.Runs = append(step.Runs, &wire.TrimStep_Run{Home: r.home, Era: r.era, ThroughUs: math.MaxUint64, Unmarked: true})
+			continue
+		}
+		disk.Scan(r.span(0, throughUs), true, func(key, value []byte) bool {
+			_, lastUs := parseRowKey(key)
+			if trimmed := (&wire.TrimStep_Run{Home: r.home, Era: r.era, ThroughUs: lastUs}); len(value) > 0 {
+				step.Runs = append(step.Runs, trimmed)
+			} else if r.era == h.Era {
+				marks = append(marks, trimmed)
+			}
+			return false
+		})
+	}
+	// A reader asks a shard's partitions at different moments. It must not miss both a mark that has gone and the one that stands for it.
+	if clockMs >= h.TrimmedMs+retentionMs(st)/volumesInRetention/2 {
+		step.Runs = append(step.Runs, needlessMarks(marks, int(h.Shards))...)
+	}
+	return step
+}
+
+// needlessMarks returns all but the latest of each shard, so that the runs of partitions which have been merged away come to an end.
+func needlessMarks(marks []*wire.TrimStep_Run, shards int) (needless []*wire.TrimStep_Run) {
+	var latest *wire.TrimStep_Run
+	for _, m := range marks { // in the order of their homes
+		if latest == nil || history.ShardOf(m.Home, shards) != history.ShardOf(latest.Home, shards) {
+			latest = m
+			continue
+		}
+		if m.ThroughUs >= latest.ThroughUs {
+			latest, m = m, latest
+		}
+		m.Unmarked, needless = true, append(needless, m)
+	}
+	return needless
+}
+
+func applyTrim(w store.Writer, st *wire.PartitionState, step *wire.TrimStep) {
+	for _, trimmed := range step.Runs {
+		r := run{st.Desc.Table, trimmed.Home, trimmed.Era}
+		if w.DeleteLongSpan(r.span(0, trimmed.ThroughUs)); !trimmed.Unmarked {
+			w.Set(r.key(trimmed.ThroughUs), nil)
+		}
+	}
+	h := st.History
+	h.Volumes = slices.DeleteFunc(h.Volumes, func(v *wire.HistoryVolume) bool { return trims(step, h, v) })
+	h.OldestEra, h.TrimmedMs = step.OldestEra, st.ClockMs
+}
