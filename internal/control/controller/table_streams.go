@@ -36,9 +36,9 @@ type streams struct {
 	lifecycle *lifecycle
 }
 
-func keepHours(meta *wire.Table) int {
+func keptFor(meta *wire.Table) time.Duration {
 	hours, _ := strconv.Atoi(meta.Tags[wire.StreamHoursTag])
-	return cmp.Or(hours, defaultStreamHours)
+	return time.Duration(cmp.Or(hours, defaultStreamHours)) * time.Hour
 }
 
 // historySettings returns what the table's partitions must know of its streams.
@@ -47,7 +47,7 @@ func historySettings(meta *wire.Table) *wire.HistorySettings {
 	if s.GetEra() == 0 {
 		return nil
 	}
-	settings := &wire.HistorySettings{Era: s.Era, OldestEra: s.Era, KeepHours: uint32(keepHours(meta))}
+	settings := &wire.HistorySettings{Era: s.Era, OldestEra: s.Era, KeepS: uint32(keptFor(meta).Seconds())}
 	if len(s.All) > 0 {
 		settings.OldestEra = s.All[0].Eras[0].Id
 	}
@@ -195,7 +195,7 @@ func (ss *streams) review(now time.Duration) {
 func (ss *streams) age(now time.Duration, t *table) {
 	ended := t.Table.Streams.All[0].Eras[0].EndedStampMs
 	since := ss.uptime.since(now, ended)
-	if ended == 0 || since >= 0 && since < time.Duration(keepHours(t.Table))*time.Hour {
+	if ended == 0 || since >= 0 && since < keptFor(t.Table) {
 		return
 	}
 	meta := t.Table.CloneVT()
