@@ -34,6 +34,7 @@ type leader struct {
 	sender  *sender
 	backups *backups.Manager
 	sets    *backups.Sets
+	maps    *mapsSnapshots
 	metrics *metrics
 	level   *level.Gate // the process's, which hears of a level only once that is committed
 	wake    chan struct{}

@@ -26,7 +26,7 @@ func newMetrics(registry prometheus.Registerer, s *service) *metrics {
 		commands: counter("commands_total", "Operations sent to storage nodes."),
 		reports:  counter("reports_total", "Reports received from storage nodes."),
 		reported: counter("partitions_reported_total", "Partitions described in those reports."),
-		fetched:  counter("maps_fetched_total", "Tables' maps given to routers."),
+		fetched:  counter("maps_fetched_total", "Tables' maps made for routers. Those that start together share theirs."),
 	}
 }
 

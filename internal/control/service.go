@@ -38,10 +38,6 @@ const (
 	watchGap = 50 * time.Millisecond
 	// timeHold paces a router that asks for the time until the nodes have agreed on it.
 	timeHold = 150 * time.Millisecond
-	// routesInAnswer ends an answer to GetRoutes, which holds the controller while it is made.
-	routesInAnswer = 4096
-	// fingerprintsPerRoute take about as many bytes as one route.
-	fingerprintsPerRoute = 16
 	// reopenAfter follows a failure to read the catalog.
 	reopenAfter = time.Second
 )
@@ -79,6 +75,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
 		surveys: make(chan struct{}, maxSurveys),
 	}
+	l.maps = newMapsSnapshots(l)
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
 	l.sender.level, l.sender.peers = s.level.Gate, s.peers
 	l.sender.others = slices.DeleteFunc(slices.Clone(s.cfg.Control), func(address string) bool { return address == s.cfg.Advertise })
@@ -332,14 +329,18 @@ func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wir
 		return nil, err
 	}
 	return decideIn(ctx, l, l.besidePlan, func(st *controller.Controller, now time.Duration) (*wire.RoutesList, error) {
-		list := &wire.RoutesList{}
-		for i, routes := 0, 0; i < len(request.Names) && routes < routesInAnswer; i++ {
-			found := st.Routes(request.Names[i])
-			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)+(len(found.Earlier.GetFingerprints())+found.Table.GetPreparation().SizeVT()/8)/fingerprintsPerRoute
-		}
+		list := st.Maps.Named(request.Names)
 		s.metrics.fetched.Add(float64(len(list.Tables)))
 		return list, nil
 	})
+}
+
+func (s *service) GetMaps(ctx context.Context, request *wire.MapsRequest) (*wire.MapsPart, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l.maps.part(ctx, request)
 }
 
 func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName) (*wire.PartitionList, error) {

@@ -123,6 +123,7 @@ func (b *backend) poll(ctx context.Context, request *wire.WatchRequest) (*wire.C
 }
 
 func (b *backend) apply(changes *wire.Changes) {
+	b.noteNews(changes)
 	if changes.LostTrack {
 		b.doubtAll()
 	}

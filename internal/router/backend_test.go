@@ -28,7 +28,8 @@ type fakeControl struct {
 	down                  bool
 	queue                 time.Duration // behind other routers, for each call
 	calls, busy, mostBusy int
-	given                 int // maps
+	given                 int // maps, by name
+	inPart                int // maps that GetMaps gives at once
 }
 
 func withBackend(t *testing.T, story func(t *testing.T, b *backend, c *fakeControl)) {

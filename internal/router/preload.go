@@ -7,14 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
 )
 
 const (
 	// preloadTimeout is how long a router stays unready without getting any map. It outlasts loadTimeout.
 	preloadTimeout = 5 * time.Second
-	// maxPreload bounds the wait even while maps keep coming. That is time for some 40 routers to load 30,000 each.
-	// If hundreds start together, the cluster has no routers meanwhile, and is better off with cold ones.
+	// maxPreload bounds the wait even while maps keep coming. A cluster is better off with cold routers than with none.
 	maxPreload = 30 * time.Second
 )
 
@@ -28,9 +31,8 @@ func (b *backend) readyForTraffic() error {
 	return errPreloading
 }
 
-// preload fetches the tables before the load balancer sends requests for thousands of them at once, the busiest first.
-// It goes on while maps keep coming, so a rolling restart that waits for each router goes at control's pace.
-// It gives up on any trouble, since a table that it has missed is fetched when it is first used.
+// preload fetches the tables before the load balancer sends requests for thousands of them at once.
+// It goes on while maps keep coming. It gives up on any trouble, since a table that it has missed is fetched when it is first used.
 func (b *backend) preload(ctx context.Context) {
 	defer b.preloaded.Store(true)
 	// Control announces changes only from the router's first news on, which comes with the keys.
@@ -46,43 +48,84 @@ func (b *backend) preload(ctx context.Context) {
 	stalled := time.AfterFunc(preloadTimeout, cancel)
 	defer stalled.Stop()
 	progressed := func() { stalled.Reset(preloadTimeout) }
-	_, err := b.loadPage(ctx, &wire.ListTablesRequest{Busiest: true}, progressed)
-	for request := new(wire.ListTablesRequest); err == nil && request != nil; {
-		request, err = b.loadPage(ctx, request, progressed)
+	err := b.loadMaps(ctx, progressed)
+	if status.Code(err) == codes.Unimplemented {
+		err = b.loadPages(ctx, progressed)
 	}
 	if err != nil {
 		slog.Info("some tables will be loaded only when they are first used", "err", err)
 	}
 }
 
-// loadPage loads the tables of one page, and returns the request for the next, if there is one.
-// It calls progressed after each batch during which a new map came.
-func (ts *tables) loadPage(ctx context.Context, request *wire.ListTablesRequest, progressed func()) (next *wire.ListTablesRequest, _ error) {
-	page, err := ts.control.ListTables(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	for batch := range slices.Chunk(page.Tables, maxBatch) {
-		var names []string
-		for _, t := range batch {
-			names = append(names, t.Name)
-		}
-		had := ts.count()
-		if ts.loadAll(ctx, names); ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		if ts.count() > had {
-			progressed()
-		}
-	}
-	if page.More && len(page.Tables) > 0 {
-		next = &wire.ListTablesRequest{After: page.Tables[len(page.Tables)-1].Name}
-	}
-	return next, nil
+// news is what a router has heard since it asked for every table's map. A map that is on its way may be older.
+type news struct {
+	changed   map[string]bool
+	lostTrack bool
 }
 
-func (ts *tables) count() int {
-	ts.mu.RLock()
-	defer ts.mu.RUnlock()
-	return len(ts.known)
+// note needs the tables' lock, and does nothing if no maps are on their way.
+func (n *news) note(name string) {
+	if n != nil {
+		n.changed[name] = true
+	}
+}
+
+// noteNews must come before the changes are acted on. Then each either keeps a map from being added, or finds it there.
+func (ts *tables) noteNews(changes *wire.Changes) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.news != nil {
+		ts.news.lostTrack = ts.news.lostTrack || changes.LostTrack
+	}
+	for _, change := range changes.Tables {
+		ts.news.note(change.Name)
+	}
+}
+
+func (ts *tables) setNews(n *news) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.news = n
+}
+
+// loadMaps loads every table. It asks by name for those that change meanwhile.
+func (ts *tables) loadMaps(ctx context.Context, progressed func()) error {
+	ts.setNews(&news{changed: map[string]bool{}})
+	defer ts.setNews(nil)
+	var changed []string
+	var indexed []*table
+	err := client.LoadMaps(ctx, ts.control, func(part *wire.MapsPart) error {
+		progressed()
+		list, err := client.Unpack(part)
+		for _, found := range list.GetTables() {
+			if t, outdated := ts.addUnlessNewer(found); outdated {
+				changed = append(changed, found.Table.Name)
+			} else if t != nil && len(t.meta.GlobalIndexes) > 0 {
+				indexed = append(indexed, t)
+			}
+		}
+		return err
+	})
+	for _, t := range indexed { // their indexes have come too, unless those have just changed
+		if err != nil || !ts.loadIndexes(ctx, t.latest.Load()) {
+			t.doubted.Store(true)
+		}
+	}
+	for names := range slices.Chunk(changed, maxBatch) {
+		ts.loadAll(ctx, names)
+	}
+	return err
+}
+
+// addUnlessNewer returns nil if the table has been asked for by name, or must be.
+func (ts *tables) addUnlessNewer(found *wire.TableRoutes) (_ *table, outdated bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	switch name := found.Table.Name; {
+	case ts.known[name] != nil || ts.loads[name] != nil:
+		return nil, false
+	case ts.news.changed[name]:
+		return nil, true
+	}
+	return ts.add(found, ts.news.lostTrack), false
 }

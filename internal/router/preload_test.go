@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -77,7 +79,7 @@ func slowDown(c *fakeControl, queue time.Duration) (drain func()) {
 	return func() { time.Sleep(time.Minute) }
 }
 
-// F60. Control is slow because many routers are starting.
+// Control is slow because many routers are starting.
 func TestARouterStaysUnreadyWhileMapsKeepComing(t *testing.T) {
 	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
 		const tables = 450
@@ -119,16 +121,78 @@ func TestARouterIsReadyInTheEndThoughMapsOnlyTrickle(t *testing.T) {
 	})
 }
 
-// Control is as slow as when hundreds of routers start together.
-func TestARouterHasEveryMapOnceItIsReadyThoughManyStartTogether(t *testing.T) {
-	if knownbug.Fails(t, "F60", `it was ready with \d+ maps`) {
-		return
+// GetMaps is unknown unless the test has set inPart, as it is to release 0.4.
+func (c *fakeControl) GetMaps(ctx context.Context, request *wire.MapsRequest, _ ...grpc.CallOption) (*wire.MapsPart, error) {
+	c.mu.Lock()
+	if c.inPart == 0 {
+		c.mu.Unlock()
+		return nil, status.Error(codes.Unimplemented, "unknown method")
 	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(c.tables)), func(name string) bool { return name <= request.After })
+	part, list := new(wire.MapsPart), new(wire.RoutesList)
+	if len(names) > c.inPart {
+		names, part.Last = names[:c.inPart], names[c.inPart-1]
+	}
+	for _, name := range names {
+		list.Tables = append(list.Tables, &wire.TableRoutes{Table: c.tables[name]})
+	}
+	part.Maps = client.Pack(list)
+	down, queue := c.down, c.queue
+	c.mu.Unlock()
+	if time.Sleep(queue + controlDelay); down {
+		<-ctx.Done()
+	}
+	return part, ctx.Err()
+}
+
+// F60. Control is as slow as when hundreds of routers start together.
+func TestARouterHasEveryMapOnceItIsReadyThoughManyStartTogether(t *testing.T) {
 	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
 		const tables = 2000
+		c.inPart = 300
 		defer slowDown(c, 900*time.Millisecond)()
-		if timePreload(t, b, c, tables); b.count() < tables {
-			t.Errorf("it was ready with %d maps of %d", b.count(), tables)
+		if timePreload(t, b, c, tables); b.count() < tables || c.given > 0 {
+			t.Errorf("it was ready with %d maps of %d, and had asked for %d by name", b.count(), tables, c.given)
 		}
+	})
+}
+
+func TestARouterIsSoonReadyThoughControlGivesNoPart(t *testing.T) {
+	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
+		c.inPart, c.down = 100, true
+		if took := timePreload(t, b, c, 450); took > preloadTimeout+time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestAMapThatIsOvertakenOnItsWayIsNotUsed(t *testing.T) {
+	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
+		c.inPart = 100
+		defer slowDown(c, time.Second)()
+		time.AfterFunc(keysAfter+time.Second/2, func() {
+			c.set("0001", 1001, wire.Table_ACTIVE)
+			c.set("0002", 2, wire.Table_DELETING)
+			c.changes <- &wire.Changes{Tables: []*wire.TableChange{{Name: "0001", Id: 1, Deleted: true}, {Name: "0002", Id: 2, Deleted: true}}}
+		})
+		timePreload(t, b, c, 5)
+		if known := b.KnownTable([]byte("0001")); known == nil || known.Meta().Id != 1001 || b.KnownTable([]byte("0002")) != nil || c.given != 2 {
+			t.Errorf("it knows %v under a name that has been used again, and asked for %d maps by name", known, c.given)
+		}
+	})
+}
+
+func TestMapsAreDoubtedIfTheRouterLosesTrackWhileTheyCome(t *testing.T) {
+	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
+		c.inPart = 100
+		defer slowDown(c, time.Second)()
+		time.AfterFunc(keysAfter+time.Second/2, func() {
+			c.set("0001", 1001, wire.Table_ACTIVE)
+			c.changes <- &wire.Changes{LostTrack: true}
+		})
+		timePreload(t, b, c, 5)
+		b.KnownTable([]byte("0001"))
+		time.Sleep(2 * time.Second)
+		expect(t, b, "0001", 1001)
 	})
 }

@@ -54,6 +54,7 @@ type tables struct {
 	mu    sync.RWMutex
 	known map[string]*table
 	loads map[string]*load
+	news  *news // while every table is being loaded
 }
 
 // A table is a dynamo.Table.
@@ -174,16 +175,22 @@ func (ts *tables) run(name string, l *load) {
 		delete(ts.known, name)
 	}
 	if l.err = err; err == nil {
-		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table, date: ts.date.Now}
-		l.table.latest.Store(found.Table)
-		l.table.counter = ts.meter.Counter(name)
-		l.table.doubted.Store(l.doubted || !complete)
-		l.table.inherit(found.Earlier)
-		if !found.Table.IndexOf.GetBackfilling() {
-			ts.known[name] = l.table
-		}
+		l.table = ts.add(found, l.doubted || !complete)
 	}
 	close(l.done)
+}
+
+// add needs the lock. An index that is being backfilled isn't kept.
+func (ts *tables) add(found *wire.TableRoutes, doubted bool) *table {
+	meta := found.Table
+	t := &table{Table: ts.dispatcher.NewTable(meta.Id, found.Routes, ts.catalog(meta)), meta: meta, counter: ts.meter.Counter(meta.Name), date: ts.date.Now}
+	t.latest.Store(meta)
+	t.doubted.Store(doubted)
+	t.inherit(found.Earlier)
+	if !meta.IndexOf.GetBackfilling() {
+		ts.known[meta.Name] = t
+	}
+	return t
 }
 
 func (ts *tables) catalog(meta *wire.Table) dispatch.Catalog {
@@ -209,6 +216,7 @@ func gone(was, is *wire.Table, err error) bool {
 func (ts *tables) Forget(name string, id uint64) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
+	ts.news.note(name)
 	if t := ts.known[name]; t != nil && t.meta.Id == id && t.meta.Unsure {
 		t.Drop() // and kept, so that it is recognized if control names it again
 	} else if t != nil && t.meta.Id == id {

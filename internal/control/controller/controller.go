@@ -56,6 +56,7 @@ type Controller struct {
 	Losses      *Losses
 	Levels      *Levels
 	Escrow      *Escrow
+	Maps        Maps
 
 	cfg           Config
 	out           *outbox
@@ -108,6 +109,7 @@ func newController(cfg Config) *Controller {
 	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
 	s.history.allows = s.Levels.allows
 	s.tables = newTableSet(s.out, s.changes)
+	s.Maps = Maps{tables: s.tables, routes: s.Routes}
 	s.leftovers = &leftovers{dropOrder: s.tables.dropOrder, nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{
 		keys: s.Keys, tables: s.tables, tallies: &tallies{byKey: map[string]*tally{}, tables: s.tables},

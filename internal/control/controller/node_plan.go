@@ -9,7 +9,7 @@ import (
 // A Plan is the search for the next moves of replicas and leaders, which takes tens of milliseconds in a large cluster.
 //
 // Make uses only placement. So from the Flush that returned the plan until Follow, another goroutine may call those
-// of the Controller's methods that routers depend on, and that change nothing: Routes, Cursor, Changes and NodeAddresses. It may call no other.
+// of the Controller's methods that routers depend on, and that change nothing: Routes, Maps, Cursor, Changes and NodeAddresses. It may call no other.
 type Plan struct {
 	s     *Controller
 	at    time.Duration

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ type ControlConfig struct {
 	Trials   []string      `help:"What to put control through, in order: ${enum}." enum:"calm,consoles,starts,failover,outage" default:"calm,consoles,starts,failover,outage"`
 	Consoles int           `help:"How many consoles are open in that trial." default:"50"`
 	Each     time.Duration `help:"How long the calm and the consoles are measured." default:"10s"`
+	Profiles string        `help:"Write a profile of each control process's CPU here, for so long from the start of each trial." type:"existingdir" placeholder:"DIR"`
 }
 
 // controlTrials have a third as many stand-in routers as nodes.
@@ -59,7 +61,9 @@ func RunControl(ctx context.Context, cfg ControlConfig, out io.Writer) error {
 			}
 			r.world.counts.take()
 			elections, silent := t.logged("msg=elected"), t.logged("node has stopped reporting")
+			profiled := t.profile(ctx, name)
 			result, err := trials[name](ctx)
+			profiled()
 			if err != nil {
 				result += " FAILED: " + err.Error()
 			}
@@ -71,6 +75,25 @@ func RunControl(ctx context.Context, cfg ControlConfig, out io.Writer) error {
 		}
 		return nil
 	})
+}
+
+// profile begins anew for a process that restarts. It returns a function that waits for the files.
+func (t controlTrials) profile(ctx context.Context, trial string) (await func()) {
+	var profiling sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	for _, m := range t.cluster.Members(cluster.Control) {
+		profiling.Go(func() {
+			for t.cfg.Profiles != "" && wait.For(ctx, 100*time.Millisecond) {
+				if profile, err := m.Get(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", t.cfg.Each.Seconds())); err == nil {
+					if err := os.WriteFile(filepath.Join(t.cfg.Profiles, trial+"-"+m.Name+".pprof"), []byte(profile), 0o644); err != nil {
+						fmt.Fprintln(t.out, err)
+					}
+					return
+				}
+			}
+		})
+	}
+	return func() { profiling.Wait(); cancel() }
 }
 
 func (t controlTrials) dialRouters(ctx context.Context, n int) (clients []*client.Client, _ error) {

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -52,6 +55,15 @@ func preload(ctx context.Context, control *client.Client) error {
 	}
 	stalled := time.AfterFunc(preloadTimeout, cancel)
 	defer stalled.Stop()
+	err := client.LoadMaps(ctx, control, func(*wire.MapsPart) error { stalled.Reset(preloadTimeout); return nil })
+	if status.Code(err) == codes.Unimplemented {
+		return preloadByName(ctx, control, stalled)
+	}
+	return err
+}
+
+// preloadByName is for release 0.4's control.
+func preloadByName(ctx context.Context, control *client.Client, stalled *time.Timer) error {
 	known := map[string]bool{}
 	for request := (&wire.ListTablesRequest{Busiest: true}); ; {
 		page, err := control.ListTables(ctx, request)

@@ -13,6 +13,9 @@ type generated interface {
 	UnmarshalVT([]byte) error
 }
 
+// pool has buffers of each power of two. gRPC's own has no size between 32 KiB and 1 MiB, and clears the whole of each.
+var pool, _ = mem.NewBinaryTieredBufferPool(10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20) // the sizes are valid
+
 // codec is protobuf, by generated code where there is any. It is set on each
 // connection, not registered, because embedded etcd shares gRPC's registry.
 type codec struct{}
@@ -30,7 +33,6 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 		_, err := m.MarshalToSizedBufferVT(buf)
 		return mem.BufferSlice{mem.SliceBuffer(buf)}, err
 	}
-	pool := mem.DefaultBufferPool()
 	buf := pool.Get(size)
 	if _, err := m.MarshalToSizedBufferVT(*buf); err != nil {
 		pool.Put(buf)
@@ -44,7 +46,7 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 	}
-	buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buf := data.MaterializeToBuffer(pool)
 	defer buf.Free()
 	return m.UnmarshalVT(buf.ReadOnlyData()) // copies what it keeps
 }

@@ -189,7 +189,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_control_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Restore_Stage int32
@@ -238,7 +238,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32, 0}
+	return file_control_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type NodeChange_Action int32
@@ -293,7 +293,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -1857,6 +1857,119 @@ func (x *RoutesList) GetTables() []*TableRoutes {
 	return nil
 }
 
+// Both fields are from the last MapsPart, and empty at first.
+type MapsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Series        uint64                 `protobuf:"fixed64,2,opt,name=series,proto3" json:"series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapsRequest) Reset() {
+	*x = MapsRequest{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapsRequest) ProtoMessage() {}
+
+func (x *MapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapsRequest.ProtoReflect.Descriptor instead.
+func (*MapsRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *MapsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *MapsRequest) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+type MapsPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Maps          []byte                 `protobuf:"bytes,1,opt,name=maps,proto3" json:"maps,omitempty"`       // a RoutesList, compressed by zstd. It may begin with some tables that the last part had
+	Last          string                 `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`       // the name up to which it goes, unless it is the last part
+	Series        uint64                 `protobuf:"fixed64,3,opt,name=series,proto3" json:"series,omitempty"` // the same for all that one elected process gives out in one term
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapsPart) Reset() {
+	*x = MapsPart{}
+	mi := &file_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapsPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapsPart) ProtoMessage() {}
+
+func (x *MapsPart) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapsPart.ProtoReflect.Descriptor instead.
+func (*MapsPart) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MapsPart) GetMaps() []byte {
+	if x != nil {
+		return x.Maps
+	}
+	return nil
+}
+
+func (x *MapsPart) GetLast() string {
+	if x != nil {
+		return x.Last
+	}
+	return ""
+}
+
+func (x *MapsPart) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
 type TableRoutes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"` // absent if there is none of that name
@@ -1872,7 +1985,7 @@ type TableRoutes struct {
 
 func (x *TableRoutes) Reset() {
 	*x = TableRoutes{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1997,7 @@ func (x *TableRoutes) String() string {
 func (*TableRoutes) ProtoMessage() {}
 
 func (x *TableRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2010,7 @@ func (x *TableRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoutes.ProtoReflect.Descriptor instead.
 func (*TableRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TableRoutes) GetTable() *Table {
@@ -1947,7 +2060,7 @@ type EarlierWrites struct {
 
 func (x *EarlierWrites) Reset() {
 	*x = EarlierWrites{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2072,7 @@ func (x *EarlierWrites) String() string {
 func (*EarlierWrites) ProtoMessage() {}
 
 func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2085,7 @@ func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
 func (*EarlierWrites) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EarlierWrites) GetAllUntilMs() int64 {
@@ -2047,7 +2160,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2172,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2185,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -2091,7 +2204,7 @@ type TrustedDate struct {
 
 func (x *TrustedDate) Reset() {
 	*x = TrustedDate{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2216,7 @@ func (x *TrustedDate) String() string {
 func (*TrustedDate) ProtoMessage() {}
 
 func (x *TrustedDate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2229,7 @@ func (x *TrustedDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedDate.ProtoReflect.Descriptor instead.
 func (*TrustedDate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrustedDate) GetUnixSeconds() int64 {
@@ -2141,7 +2254,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2266,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2279,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -2241,7 +2354,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2366,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2379,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -2360,7 +2473,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2485,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2498,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TableChange) GetName() string {
@@ -2441,7 +2554,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2566,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2579,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -2500,7 +2613,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2625,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2638,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupName) GetTable() string {
@@ -2554,7 +2667,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2679,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2692,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -2621,7 +2734,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2746,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2759,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Backup) GetId() string {
@@ -2726,7 +2839,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2851,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2864,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -2806,7 +2919,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2931,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2944,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2864,7 +2977,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2989,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3002,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -2966,7 +3079,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3091,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3104,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -3074,7 +3187,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3199,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3212,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3177,7 +3290,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3302,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3315,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3235,7 +3348,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3360,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3373,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3280,7 +3393,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3405,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3418,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3356,7 +3469,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3481,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3494,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3591,7 +3704,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3716,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3729,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3748,7 +3861,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3873,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3886,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3802,7 +3915,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3927,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3940,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3869,7 +3982,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3994,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +4007,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3928,7 +4041,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4053,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4066,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -3982,7 +4095,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4107,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4120,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4047,7 +4160,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4172,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4185,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4265,7 +4378,14 @@ const file_control_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05namesJ\x06\b\xd0\x05\x10\xd1\x05\">\n" +
 	"\n" +
 	"RoutesList\x120\n" +
-	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"\xb1\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\";\n" +
+	"\vMapsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
+	"\x06series\x18\x02 \x01(\x06R\x06series\"J\n" +
+	"\bMapsPart\x12\x12\n" +
+	"\x04maps\x18\x01 \x01(\fR\x04maps\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\x12\x16\n" +
+	"\x06series\x18\x03 \x01(\x06R\x06series\"\xb1\x01\n" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
@@ -4486,7 +4606,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18F \x01(\tR\x04node\x12\x10\n" +
 	"\x03via\x18G \x01(\tR\x03via\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\x8a\x11\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xc6\x11\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x129\n" +
@@ -4497,7 +4617,8 @@ const file_control_proto_rawDesc = "" +
 	"\rDescribeTable\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12D\n" +
 	"\n" +
 	"ListTables\x12\x1e.heatsink.v1.ListTablesRequest\x1a\x16.heatsink.v1.TableList\x12=\n" +
-	"\tGetRoutes\x12\x17.heatsink.v1.TableNames\x1a\x17.heatsink.v1.RoutesList\x12H\n" +
+	"\tGetRoutes\x12\x17.heatsink.v1.TableNames\x1a\x17.heatsink.v1.RoutesList\x12:\n" +
+	"\aGetMaps\x12\x18.heatsink.v1.MapsRequest\x1a\x15.heatsink.v1.MapsPart\x12H\n" +
 	"\x12DescribePartitions\x12\x16.heatsink.v1.TableName\x1a\x1a.heatsink.v1.PartitionList\x128\n" +
 	"\x05Watch\x12\x19.heatsink.v1.WatchRequest\x1a\x14.heatsink.v1.Changes\x12A\n" +
 	"\x0fCreateAccessKey\x12\x16.heatsink.v1.AccessKey\x1a\x16.heatsink.v1.AccessKey\x12@\n" +
@@ -4540,7 +4661,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4565,86 +4686,88 @@ var file_control_proto_goTypes = []any{
 	(*TableList)(nil),          // 20: heatsink.v1.TableList
 	(*TableNames)(nil),         // 21: heatsink.v1.TableNames
 	(*RoutesList)(nil),         // 22: heatsink.v1.RoutesList
-	(*TableRoutes)(nil),        // 23: heatsink.v1.TableRoutes
-	(*EarlierWrites)(nil),      // 24: heatsink.v1.EarlierWrites
-	(*PartitionList)(nil),      // 25: heatsink.v1.PartitionList
-	(*TrustedDate)(nil),        // 26: heatsink.v1.TrustedDate
-	(*WatchRequest)(nil),       // 27: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 28: heatsink.v1.Changes
-	(*TableChange)(nil),        // 29: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 30: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 31: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 32: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 33: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 34: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 35: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 36: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 37: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 38: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 39: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 40: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 41: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 42: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 43: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 44: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 45: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 46: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 47: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 48: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 49: heatsink.v1.RelayedAnswer
-	nil,                        // 50: heatsink.v1.Table.TagsEntry
-	nil,                        // 51: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 52: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 53: heatsink.v1.Index
-	(*Preparation)(nil),        // 54: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 55: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 56: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 57: heatsink.v1.Route
-	(*DateRange)(nil),          // 58: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 59: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 60: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 61: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 62: heatsink.v1.Revocations
-	(*Process)(nil),            // 63: heatsink.v1.Process
-	(*Traffic)(nil),            // 64: heatsink.v1.Traffic
-	(*Identity)(nil),           // 65: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 66: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 67: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 68: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 69: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 70: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 71: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 72: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 73: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 74: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 75: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 76: heatsink.v1.BackupSetList
-	(*History)(nil),            // 77: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 78: heatsink.v1.UpgradeStatus
+	(*MapsRequest)(nil),        // 23: heatsink.v1.MapsRequest
+	(*MapsPart)(nil),           // 24: heatsink.v1.MapsPart
+	(*TableRoutes)(nil),        // 25: heatsink.v1.TableRoutes
+	(*EarlierWrites)(nil),      // 26: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),      // 27: heatsink.v1.PartitionList
+	(*TrustedDate)(nil),        // 28: heatsink.v1.TrustedDate
+	(*WatchRequest)(nil),       // 29: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 30: heatsink.v1.Changes
+	(*TableChange)(nil),        // 31: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 32: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 33: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 34: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 35: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 36: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 37: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 38: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 39: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 40: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 41: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 42: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 43: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 44: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 45: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 46: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 47: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 48: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 49: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 50: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 51: heatsink.v1.RelayedAnswer
+	nil,                        // 52: heatsink.v1.Table.TagsEntry
+	nil,                        // 53: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 54: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 55: heatsink.v1.Index
+	(*Preparation)(nil),        // 56: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 57: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 58: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 59: heatsink.v1.Route
+	(*DateRange)(nil),          // 60: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 61: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 62: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 63: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 64: heatsink.v1.Revocations
+	(*Process)(nil),            // 65: heatsink.v1.Process
+	(*Traffic)(nil),            // 66: heatsink.v1.Traffic
+	(*Identity)(nil),           // 67: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 68: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 69: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 70: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 71: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 72: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 73: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 74: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 75: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 76: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 77: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 78: heatsink.v1.BackupSetList
+	(*History)(nil),            // 79: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 80: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	52,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	50,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	53,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	52,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	55,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	54,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	56,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
 	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	55,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	37,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	57,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	39,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	56,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	53,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	58,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	55,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	52,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	53,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	54,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
@@ -4652,113 +4775,115 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	51,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	53,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	54,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	56,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
 	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	23,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	25,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	57,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	24,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	58,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	58,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	59,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	29,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	41,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	59,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	26,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	60,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	60,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	61,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	31,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	43,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	60,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	33,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	31,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	62,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	35,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	33,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
 	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	61,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	63,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
 	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
 	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	31,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	33,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	39,  // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	38,  // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	62,  // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	43,  // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	33,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	41,  // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	40,  // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	64,  // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	45,  // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
 	10,  // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	63,  // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	64,  // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	65,  // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	66,  // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
 	15,  // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	65,  // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	67,  // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
 	4,   // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	66,  // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	67,  // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	65,  // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	68,  // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	69,  // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	67,  // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
 	7,   // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
 	18,  // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
 	17,  // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
 	17,  // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
 	19,  // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
 	21,  // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17,  // 75: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	27,  // 76: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	38,  // 77: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	68,  // 78: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	40,  // 79: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	30,  // 80: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	31,  // 81: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	34,  // 82: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	32,  // 83: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	36,  // 84: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	69,  // 85: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 86: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 87: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 88: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68,  // 89: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	70,  // 90: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	71,  // 91: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	44,  // 92: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	45,  // 93: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	46,  // 94: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	26,  // 95: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 96: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	46,  // 97: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	47,  // 98: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	48,  // 99: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	72,  // 100: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	73,  // 101: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	68,  // 102: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 103: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 104: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 105: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 106: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 107: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 108: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25,  // 109: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	28,  // 110: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	38,  // 111: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	41,  // 112: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	68,  // 113: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	33,  // 114: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	33,  // 115: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	35,  // 116: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	33,  // 117: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 118: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	74,  // 119: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	75,  // 120: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	76,  // 121: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	74,  // 122: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	42,  // 123: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	77,  // 124: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	78,  // 125: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	43,  // 126: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	68,  // 127: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	68,  // 128: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	68,  // 129: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 130: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	68,  // 131: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	68,  // 132: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	49,  // 133: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	100, // [100:134] is the sub-list for method output_type
-	66,  // [66:100] is the sub-list for method input_type
+	23,  // 75: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 76: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 77: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	40,  // 78: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	70,  // 79: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	42,  // 80: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 81: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 82: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 83: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 84: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	38,  // 85: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	71,  // 86: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	71,  // 87: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	71,  // 88: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	71,  // 89: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 90: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	72,  // 91: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	73,  // 92: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	46,  // 93: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	47,  // 94: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	48,  // 95: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 96: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 97: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	48,  // 98: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	49,  // 99: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	50,  // 100: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	74,  // 101: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	75,  // 102: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	70,  // 103: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 104: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 105: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 106: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 107: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 108: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 109: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 110: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 111: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 112: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	40,  // 113: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	43,  // 114: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	70,  // 115: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 116: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 117: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 118: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 119: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 120: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	76,  // 121: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	77,  // 122: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	78,  // 123: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	76,  // 124: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	44,  // 125: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	79,  // 126: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	80,  // 127: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	45,  // 128: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	70,  // 129: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	70,  // 130: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	70,  // 131: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 132: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	70,  // 133: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	70,  // 134: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	51,  // 135: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	101, // [101:136] is the sub-list for method output_type
+	66,  // [66:101] is the sub-list for method input_type
 	66,  // [66:66] is the sub-list for extension type_name
 	66,  // [66:66] is the sub-list for extension extendee
 	0,   // [0:66] is the sub-list for field type_name
@@ -4784,7 +4909,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

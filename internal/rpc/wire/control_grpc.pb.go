@@ -40,6 +40,7 @@ const (
 	Control_DescribeTable_FullMethodName      = "/heatsink.v1.Control/DescribeTable"
 	Control_ListTables_FullMethodName         = "/heatsink.v1.Control/ListTables"
 	Control_GetRoutes_FullMethodName          = "/heatsink.v1.Control/GetRoutes"
+	Control_GetMaps_FullMethodName            = "/heatsink.v1.Control/GetMaps"
 	Control_DescribePartitions_FullMethodName = "/heatsink.v1.Control/DescribePartitions"
 	Control_Watch_FullMethodName              = "/heatsink.v1.Control/Watch"
 	Control_CreateAccessKey_FullMethodName    = "/heatsink.v1.Control/CreateAccessKey"
@@ -83,6 +84,8 @@ type ControlClient interface {
 	ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (*TableList, error)
 	// GetRoutes is what a router loads on first use. It costs no node anything.
 	GetRoutes(ctx context.Context, in *TableNames, opts ...grpc.CallOption) (*RoutesList, error)
+	// GetMaps gives a starting router every table's map, a part at a time. Each is at least as new as the router's first call.
+	GetMaps(ctx context.Context, in *MapsRequest, opts ...grpc.CallOption) (*MapsPart, error)
 	// DescribePartitions asks the table's nodes first, so its answer is fresh.
 	DescribePartitions(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*PartitionList, error)
 	// Watch returns once something has changed since the cursor, or after a few seconds.
@@ -211,6 +214,16 @@ func (c *controlClient) GetRoutes(ctx context.Context, in *TableNames, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RoutesList)
 	err := c.cc.Invoke(ctx, Control_GetRoutes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) GetMaps(ctx context.Context, in *MapsRequest, opts ...grpc.CallOption) (*MapsPart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapsPart)
+	err := c.cc.Invoke(ctx, Control_GetMaps_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -474,6 +487,8 @@ type ControlServer interface {
 	ListTables(context.Context, *ListTablesRequest) (*TableList, error)
 	// GetRoutes is what a router loads on first use. It costs no node anything.
 	GetRoutes(context.Context, *TableNames) (*RoutesList, error)
+	// GetMaps gives a starting router every table's map, a part at a time. Each is at least as new as the router's first call.
+	GetMaps(context.Context, *MapsRequest) (*MapsPart, error)
 	// DescribePartitions asks the table's nodes first, so its answer is fresh.
 	DescribePartitions(context.Context, *TableName) (*PartitionList, error)
 	// Watch returns once something has changed since the cursor, or after a few seconds.
@@ -544,6 +559,9 @@ func (UnimplementedControlServer) ListTables(context.Context, *ListTablesRequest
 }
 func (UnimplementedControlServer) GetRoutes(context.Context, *TableNames) (*RoutesList, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
+}
+func (UnimplementedControlServer) GetMaps(context.Context, *MapsRequest) (*MapsPart, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMaps not implemented")
 }
 func (UnimplementedControlServer) DescribePartitions(context.Context, *TableName) (*PartitionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribePartitions not implemented")
@@ -796,6 +814,24 @@ func _Control_GetRoutes_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).GetRoutes(ctx, req.(*TableNames))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_GetMaps_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MapsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).GetMaps(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_GetMaps_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).GetMaps(ctx, req.(*MapsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1274,6 +1310,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRoutes",
 			Handler:    _Control_GetRoutes_Handler,
+		},
+		{
+			MethodName: "GetMaps",
+			Handler:    _Control_GetMaps_Handler,
 		},
 		{
 			MethodName: "DescribePartitions",
