@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -23,20 +22,18 @@ func LoadMaps(ctx context.Context, control wire.ControlClient, take func(*wire.M
 	}
 }
 
-var packer = sync.OnceValue(func() *zstd.Encoder {
-	e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1)) // the option is valid
-	return e
-})
-
 // Pack returns the maps of a part. They name the same few nodes again and again, and so shrink to about a sixth.
 func Pack(list *wire.RoutesList) []byte {
-	plain, _ := list.MarshalVT() // generated code, which can't fail
-	return packer().EncodeAll(plain, nil)
+	plain, _ := list.MarshalVT()                                                                 // generated code, which can't fail
+	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
+	return packer.EncodeAll(plain, nil)
 }
 
 // Unpack returns what a part holds.
 func Unpack(part *wire.MapsPart) (*wire.RoutesList, error) {
-	plain, err := zstd.DecodeTo(nil, part.Maps)
+	unpacker, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)) // the option is valid
+	defer unpacker.Close()
+	plain, err := unpacker.DecodeAll(part.Maps, nil)
 	list := new(wire.RoutesList)
 	if err == nil {
 		err = list.UnmarshalVT(plain)

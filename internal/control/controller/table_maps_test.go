@@ -9,7 +9,9 @@ import (
 
 func TestPortionsOfMapsHoldEveryTableThatTakesRequestsOnce(t *testing.T) {
 	w := newWorld(t, 6)
-	w.crowd(5)
+	for i := range 5 {
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec(fmt.Sprint("table", i), 1000, "heatsink:partitions", "1000")))
+	}
 	w.run(time.Second)
 	w.must(w.CreateTable(w.clock, w.call(), 0, spec("table5-is-being-created", 1)))
 	var portions [][]string
