@@ -464,6 +464,7 @@ type Table struct {
 	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                     // the local ones
 	GlobalIndexes      []*GlobalIndex    `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
 	Preparation        *Preparation      `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // only from DescribeTable and GetRoutes
+	Streams            *Streams          `protobuf:"bytes,152,opt,name=streams,proto3" json:"streams,omitempty"`         // absent unless it has had one. Its creator gives one, with only a view
 	// Filled in by control.
 	Id                   uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
 	Seed                 []byte        `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
@@ -594,6 +595,13 @@ func (x *Table) GetGlobalIndexes() []*GlobalIndex {
 func (x *Table) GetPreparation() *Preparation {
 	if x != nil {
 		return x.Preparation
+	}
+	return nil
+}
+
+func (x *Table) GetStreams() *Streams {
+	if x != nil {
+		return x.Streams
 	}
 	return nil
 }
@@ -1493,13 +1501,14 @@ type TableUpdate struct {
 	// The router has found that the change doesn't fit the table as it is. Control makes that final, unless another attempt came first.
 	Rejection *Rejection `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// What the router saw of the settings that it changes, and made their new values from. If they are others by now, control rejects the update.
-	FoundingWas     uint64       `protobuf:"fixed64,40,opt,name=founding_was,json=foundingWas,proto3" json:"founding_was,omitempty"` // of the catalog that described the table
-	BillingWas      *Billing     `protobuf:"bytes,8,opt,name=billing_was,json=billingWas,proto3" json:"billing_was,omitempty"`
-	TtlAttributeWas *string      `protobuf:"bytes,9,opt,name=ttl_attribute_was,json=ttlAttributeWas,proto3,oneof" json:"ttl_attribute_was,omitempty"`
-	Preparation     *Preparation `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // one with no until_ms cancels the last
-	GlobalIndexes   *IndexUpdate `protobuf:"bytes,250,opt,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
-	PreparedTable   uint64       `protobuf:"fixed64,141,opt,name=prepared_table,json=preparedTable,proto3" json:"prepared_table,omitempty"` // the ID of the table whose seed made its hashes
-	By              string       `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                               // an access key, whose limits apply
+	FoundingWas     uint64        `protobuf:"fixed64,40,opt,name=founding_was,json=foundingWas,proto3" json:"founding_was,omitempty"` // of the catalog that described the table
+	BillingWas      *Billing      `protobuf:"bytes,8,opt,name=billing_was,json=billingWas,proto3" json:"billing_was,omitempty"`
+	TtlAttributeWas *string       `protobuf:"bytes,9,opt,name=ttl_attribute_was,json=ttlAttributeWas,proto3,oneof" json:"ttl_attribute_was,omitempty"`
+	Preparation     *Preparation  `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // one with no until_ms cancels the last
+	GlobalIndexes   *IndexUpdate  `protobuf:"bytes,250,opt,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
+	Stream          *StreamChange `protobuf:"bytes,152,opt,name=stream,proto3" json:"stream,omitempty"`
+	PreparedTable   uint64        `protobuf:"fixed64,141,opt,name=prepared_table,json=preparedTable,proto3" json:"prepared_table,omitempty"` // the ID of the table whose seed made its hashes
+	By              string        `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                               // an access key, whose limits apply
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1618,6 +1627,13 @@ func (x *TableUpdate) GetGlobalIndexes() *IndexUpdate {
 	return nil
 }
 
+func (x *TableUpdate) GetStream() *StreamChange {
+	if x != nil {
+		return x.Stream
+	}
+	return nil
+}
+
 func (x *TableUpdate) GetPreparedTable() uint64 {
 	if x != nil {
 		return x.PreparedTable
@@ -1640,6 +1656,7 @@ type ListTablesRequest struct {
 	Patterns      []string               `protobuf:"bytes,4,rep,name=patterns,proto3" json:"patterns,omitempty"`     // if there are any, only names that match one, as in AccessKey
 	Busiest       bool                   `protobuf:"varint,5,opt,name=busiest,proto3" json:"busiest,omitempty"`      // only tables with traffic, the busiest first
 	WithHealth    bool                   `protobuf:"varint,90,opt,name=with_health,json=withHealth,proto3" json:"with_health,omitempty"`
+	WithStreams   bool                   `protobuf:"varint,152,opt,name=with_streams,json=withStreams,proto3" json:"with_streams,omitempty"` // only tables that have any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1729,13 @@ func (x *ListTablesRequest) GetBusiest() bool {
 func (x *ListTablesRequest) GetWithHealth() bool {
 	if x != nil {
 		return x.WithHealth
+	}
+	return false
+}
+
+func (x *ListTablesRequest) GetWithStreams() bool {
+	if x != nil {
+		return x.WithStreams
 	}
 	return false
 }
@@ -2466,6 +2490,7 @@ type TableChange struct {
 	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // or being deleted
 	Preparation   uint64                 `protobuf:"fixed64,140,opt,name=preparation,proto3" json:"preparation,omitempty"`                          // its digest
 	GlobalIndexes uint64                 `protobuf:"fixed64,250,opt,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"` // likewise
+	Streams       uint64                 `protobuf:"fixed64,152,opt,name=streams,proto3" json:"streams,omitempty"`                                  // likewise
 	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2532,6 +2557,13 @@ func (x *TableChange) GetPreparation() uint64 {
 func (x *TableChange) GetGlobalIndexes() uint64 {
 	if x != nil {
 		return x.GlobalIndexes
+	}
+	return 0
+}
+
+func (x *TableChange) GetStreams() uint64 {
+	if x != nil {
+		return x.Streams
 	}
 	return 0
 }
@@ -4200,7 +4232,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xc4\x01\n" +
+	"node.proto\x1a\rrequest.proto\x1a\fstream.proto\x1a\rtraffic.proto\"\xc4\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tshared_id\x18\b \x01(\fR\bsharedId\x12\x1a\n" +
@@ -4212,7 +4244,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x8d\v\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xbe\v\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -4225,7 +4257,8 @@ const file_control_proto_rawDesc = "" +
 	"created_by\x18P \x01(\tR\tcreatedBy\x12-\n" +
 	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12;\n" +
-	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12\x0e\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12/\n" +
+	"\astreams\x18\x98\x01 \x01(\v2\x14.heatsink.v1.StreamsR\astreams\x12\x0e\n" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x12\n" +
 	"\x04seed\x18\t \x01(\fR\x04seed\x121\n" +
 	"\x06status\x18\n" +
@@ -4336,7 +4369,7 @@ const file_control_proto_rawDesc = "" +
 	"\vwrite_units\x18\x03 \x01(\x04R\n" +
 	"writeUnits\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x88\x06\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xbc\x06\n" +
 	"\vTableUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12@\n" +
@@ -4351,7 +4384,8 @@ const file_control_proto_rawDesc = "" +
 	"billingWas\x12/\n" +
 	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12@\n" +
-	"\x0eglobal_indexes\x18\xfa\x01 \x01(\v2\x18.heatsink.v1.IndexUpdateR\rglobalIndexes\x12&\n" +
+	"\x0eglobal_indexes\x18\xfa\x01 \x01(\v2\x18.heatsink.v1.IndexUpdateR\rglobalIndexes\x122\n" +
+	"\x06stream\x18\x98\x01 \x01(\v2\x19.heatsink.v1.StreamChangeR\x06stream\x12&\n" +
 	"\x0eprepared_table\x18\x8d\x01 \x01(\x06R\rpreparedTable\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\x1a:\n" +
 	"\fSetTagsEntry\x12\x10\n" +
@@ -4359,7 +4393,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_ttl_attributeB\x16\n" +
 	"\x14_deletion_protectionB\x14\n" +
-	"\x12_ttl_attribute_was\"\xb6\x01\n" +
+	"\x12_ttl_attribute_was\"\xda\x01\n" +
 	"\x11ListTablesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1e\n" +
@@ -4369,7 +4403,8 @@ const file_control_proto_rawDesc = "" +
 	"\bpatterns\x18\x04 \x03(\tR\bpatterns\x12\x18\n" +
 	"\abusiest\x18\x05 \x01(\bR\abusiest\x12\x1f\n" +
 	"\vwith_health\x18Z \x01(\bR\n" +
-	"withHealth\"K\n" +
+	"withHealth\x12\"\n" +
+	"\fwith_streams\x18\x98\x01 \x01(\bR\vwithStreams\"K\n" +
 	"\tTableList\x12*\n" +
 	"\x06tables\x18\x01 \x03(\v2\x12.heatsink.v1.TableR\x06tables\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"*\n" +
@@ -4431,13 +4466,14 @@ const file_control_proto_rawDesc = "" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
 	"\bfounding\x18. \x01(\x06R\bfounding\x12\x15\n" +
-	"\x05level\x18\xf2\x02 \x01(\rR\x05levelJ\x04\b/\x100\"\xb7\x01\n" +
+	"\x05level\x18\xf2\x02 \x01(\rR\x05levelJ\x04\b/\x100\"\xd2\x01\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12!\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\x06R\vpreparation\x12&\n" +
-	"\x0eglobal_indexes\x18\xfa\x01 \x01(\x06R\rglobalIndexes\x12\x1f\n" +
+	"\x0eglobal_indexes\x18\xfa\x01 \x01(\x06R\rglobalIndexes\x12\x19\n" +
+	"\astreams\x18\x98\x01 \x01(\x06R\astreams\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\"E\n" +
 	"\tNewBackup\x12\x14\n" +
@@ -4720,30 +4756,32 @@ var file_control_proto_goTypes = []any{
 	(*KeyAttribute)(nil),       // 54: heatsink.v1.KeyAttribute
 	(*Index)(nil),              // 55: heatsink.v1.Index
 	(*Preparation)(nil),        // 56: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 57: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 58: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 59: heatsink.v1.Route
-	(*DateRange)(nil),          // 60: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 61: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 62: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 63: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 64: heatsink.v1.Revocations
-	(*Process)(nil),            // 65: heatsink.v1.Process
-	(*Traffic)(nil),            // 66: heatsink.v1.Traffic
-	(*Identity)(nil),           // 67: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 68: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 69: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 70: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 71: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 72: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 73: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 74: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 75: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 76: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 77: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 78: heatsink.v1.BackupSetList
-	(*History)(nil),            // 79: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 80: heatsink.v1.UpgradeStatus
+	(*Streams)(nil),            // 57: heatsink.v1.Streams
+	(*IndexCount)(nil),         // 58: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 59: heatsink.v1.TableTraffic
+	(*StreamChange)(nil),       // 60: heatsink.v1.StreamChange
+	(*Route)(nil),              // 61: heatsink.v1.Route
+	(*DateRange)(nil),          // 62: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 63: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 64: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 65: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 66: heatsink.v1.Revocations
+	(*Process)(nil),            // 67: heatsink.v1.Process
+	(*Traffic)(nil),            // 68: heatsink.v1.Traffic
+	(*Identity)(nil),           // 69: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 70: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 71: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 72: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 73: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 74: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 75: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 76: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 77: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 78: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 79: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 80: heatsink.v1.BackupSetList
+	(*History)(nil),            // 81: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 82: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	54,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -4753,140 +4791,142 @@ var file_control_proto_depIdxs = []int32{
 	55,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
 	56,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
-	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	57,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	39,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
-	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	58,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	55,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
-	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
-	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
-	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
-	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
-	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	54,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	54,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	55,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
-	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
-	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
-	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
-	16,  // 25: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
-	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
-	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	53,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	56,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	25,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	59,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	26,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	60,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	60,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	61,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	31,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	43,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	62,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	35,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	33,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	63,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	41,  // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	40,  // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	64,  // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	45,  // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	65,  // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	66,  // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15,  // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	67,  // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	68,  // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	69,  // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	67,  // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 75: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 76: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 77: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	40,  // 78: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	70,  // 79: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	42,  // 80: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 81: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 82: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 83: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 84: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	38,  // 85: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	71,  // 86: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	71,  // 87: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	71,  // 88: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	71,  // 89: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	70,  // 90: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	72,  // 91: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	73,  // 92: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	46,  // 93: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	47,  // 94: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	48,  // 95: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 96: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 97: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	48,  // 98: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	49,  // 99: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	50,  // 100: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	74,  // 101: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	75,  // 102: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	70,  // 103: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 104: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 105: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 106: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 107: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 108: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 109: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 110: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 111: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 112: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	40,  // 113: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	43,  // 114: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	70,  // 115: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 116: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 117: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 118: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 119: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 120: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	76,  // 121: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	77,  // 122: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	78,  // 123: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	76,  // 124: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	44,  // 125: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	79,  // 126: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	80,  // 127: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	45,  // 128: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	70,  // 129: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	70,  // 130: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	70,  // 131: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 132: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	70,  // 133: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	70,  // 134: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	51,  // 135: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	101, // [101:136] is the sub-list for method output_type
-	66,  // [66:101] is the sub-list for method input_type
-	66,  // [66:66] is the sub-list for extension type_name
-	66,  // [66:66] is the sub-list for extension extendee
-	0,   // [0:66] is the sub-list for field type_name
+	57,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
+	0,   // 8: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
+	58,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	39,  // 10: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	14,  // 11: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
+	11,  // 12: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
+	59,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	55,  // 14: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	16,  // 15: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
+	1,   // 16: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
+	9,   // 17: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
+	0,   // 18: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
+	10,  // 19: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
+	54,  // 20: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 21: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 22: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	8,   // 23: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
+	13,  // 24: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
+	8,   // 25: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
+	16,  // 26: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
+	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
+	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
+	16,  // 29: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	53,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,   // 31: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16,  // 32: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	56,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12,  // 34: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	60,  // 35: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
+	7,   // 36: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	25,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 38: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	61,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	26,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	62,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	62,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	63,  // 43: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	31,  // 44: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	43,  // 45: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 46: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 47: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	64,  // 48: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	35,  // 49: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	33,  // 50: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16,  // 51: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 52: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	65,  // 53: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 54: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 55: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 56: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 57: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	41,  // 58: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	40,  // 59: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	66,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	45,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 62: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	67,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	68,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15,  // 65: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	69,  // 66: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 67: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	70,  // 68: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	71,  // 69: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	69,  // 70: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 71: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 72: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 73: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 74: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 75: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 76: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 77: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 78: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 79: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	40,  // 80: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	72,  // 81: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	42,  // 82: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 83: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 84: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 85: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 86: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	38,  // 87: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	73,  // 88: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 89: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 90: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 91: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	72,  // 92: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	74,  // 93: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	75,  // 94: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	46,  // 95: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	47,  // 96: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	48,  // 97: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 98: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 99: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	48,  // 100: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	49,  // 101: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	50,  // 102: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	76,  // 103: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	77,  // 104: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	72,  // 105: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 106: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 107: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 108: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 109: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 110: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 111: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 112: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 113: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 114: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	40,  // 115: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	43,  // 116: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	72,  // 117: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 118: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 119: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 120: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 121: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 122: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	78,  // 123: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	79,  // 124: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	80,  // 125: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	78,  // 126: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	44,  // 127: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	81,  // 128: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	82,  // 129: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	45,  // 130: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	72,  // 131: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	72,  // 132: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	72,  // 133: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 134: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	72,  // 135: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	72,  // 136: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	51,  // 137: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	103, // [103:138] is the sub-list for method output_type
+	68,  // [68:103] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4901,6 +4941,7 @@ func file_control_proto_init() {
 	file_level_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()
+	file_stream_proto_init()
 	file_traffic_proto_init()
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

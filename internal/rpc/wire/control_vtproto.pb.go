@@ -88,6 +88,7 @@ func (m *Table) CloneVT() *Table {
 	r.DeletionProtection = m.DeletionProtection
 	r.CreatedBy = m.CreatedBy
 	r.Preparation = m.Preparation.CloneVT()
+	r.Streams = m.Streams.CloneVT()
 	r.Id = m.Id
 	r.Status = m.Status
 	r.CreatedMs = m.CreatedMs
@@ -395,6 +396,7 @@ func (m *TableUpdate) CloneVT() *TableUpdate {
 	r.BillingWas = m.BillingWas.CloneVT()
 	r.Preparation = m.Preparation.CloneVT()
 	r.GlobalIndexes = m.GlobalIndexes.CloneVT()
+	r.Stream = m.Stream.CloneVT()
 	r.PreparedTable = m.PreparedTable
 	r.By = m.By
 	if rhs := m.SetTags; rhs != nil {
@@ -442,6 +444,7 @@ func (m *ListTablesRequest) CloneVT() *ListTablesRequest {
 	r.Containing = m.Containing
 	r.Busiest = m.Busiest
 	r.WithHealth = m.WithHealth
+	r.WithStreams = m.WithStreams
 	if rhs := m.Patterns; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -744,6 +747,7 @@ func (m *TableChange) CloneVT() *TableChange {
 	r.Deleted = m.Deleted
 	r.Preparation = m.Preparation
 	r.GlobalIndexes = m.GlobalIndexes
+	r.Streams = m.Streams
 	r.MapVersion = m.MapVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1469,6 +1473,9 @@ func (this *Table) EqualVT(that *Table) bool {
 			}
 		}
 	}
+	if !this.Streams.EqualVT(that.Streams) {
+		return false
+	}
 	if len(this.GlobalIndexes) != len(that.GlobalIndexes) {
 		return false
 	}
@@ -1911,6 +1918,9 @@ func (this *TableUpdate) EqualVT(that *TableUpdate) bool {
 	if this.PreparedTable != that.PreparedTable {
 		return false
 	}
+	if !this.Stream.EqualVT(that.Stream) {
+		return false
+	}
 	if !this.GlobalIndexes.EqualVT(that.GlobalIndexes) {
 		return false
 	}
@@ -1952,6 +1962,9 @@ func (this *ListTablesRequest) EqualVT(that *ListTablesRequest) bool {
 		return false
 	}
 	if this.WithHealth != that.WithHealth {
+		return false
+	}
+	if this.WithStreams != that.WithStreams {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2401,6 +2414,9 @@ func (this *TableChange) EqualVT(that *TableChange) bool {
 		return false
 	}
 	if this.Preparation != that.Preparation {
+		return false
+	}
+	if this.Streams != that.Streams {
 		return false
 	}
 	if this.GlobalIndexes != that.GlobalIndexes {
@@ -3420,6 +3436,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.Streams != nil {
+		size, err := m.Streams.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.IndexCounts) > 0 {
 		for iNdEx := len(m.IndexCounts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.IndexCounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4409,6 +4437,18 @@ func (m *TableUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Stream != nil {
+		size, err := m.Stream.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.PreparedTable != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreparedTable))
@@ -4567,6 +4607,18 @@ func (m *ListTablesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithStreams {
+		i--
+		if m.WithStreams {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.WithHealth {
 		i--
@@ -5361,6 +5413,14 @@ func (m *TableChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xd1
+	}
+	if m.Streams != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Streams))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Preparation != 0 {
 		i -= 8
@@ -7167,6 +7227,10 @@ func (m *Table) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Streams != nil {
+		l = m.Streams.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.GlobalIndexes) > 0 {
 		for _, e := range m.GlobalIndexes {
 			l = e.SizeVT()
@@ -7507,6 +7571,10 @@ func (m *TableUpdate) SizeVT() (n int) {
 	if m.PreparedTable != 0 {
 		n += 10
 	}
+	if m.Stream != nil {
+		l = m.Stream.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.GlobalIndexes != nil {
 		l = m.GlobalIndexes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7542,6 +7610,9 @@ func (m *ListTablesRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.WithHealth {
+		n += 3
+	}
+	if m.WithStreams {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7838,6 +7909,9 @@ func (m *TableChange) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
 	if m.Preparation != 0 {
+		n += 10
+	}
+	if m.Streams != 0 {
 		n += 10
 	}
 	if m.GlobalIndexes != 0 {
@@ -9739,6 +9813,42 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IndexCounts = append(m.IndexCounts, &IndexCount{})
 			if err := m.IndexCounts[len(m.IndexCounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Streams", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Streams == nil {
+				m.Streams = &Streams{}
+			}
+			if err := m.Streams.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12017,6 +12127,42 @@ func (m *TableUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PreparedTable = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Stream == nil {
+				m.Stream = &StreamChange{}
+			}
+			if err := m.Stream.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GlobalIndexes", wireType)
@@ -12259,6 +12405,26 @@ func (m *ListTablesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithHealth = bool(v != 0)
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithStreams", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithStreams = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13968,6 +14134,16 @@ func (m *TableChange) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Preparation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 152:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Streams", wireType)
+			}
+			m.Streams = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Streams = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 250:
 			if wireType != 1 {
