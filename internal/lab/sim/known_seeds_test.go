@@ -21,7 +21,6 @@ type knownFailure struct {
 // knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
-	1000620092: {"F139", StaysUp},
 	9000000046: {"H14", MajorityHasTokens},
 }
 
