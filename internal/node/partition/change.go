@@ -21,7 +21,7 @@ type layout struct {
 
 func layoutOf(st *wire.PartitionState) layout {
 	indexed := st.Settings.GetIndexed()
-	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed), history: files(st)}
+	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed), history: Files(st)}
 	for _, f := range indexed.GetFeeds() {
 		l.addGlobal(indexed, f)
 	}

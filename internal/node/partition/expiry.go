@@ -184,7 +184,7 @@ func applyPass(w store.Writer, st *wire.PartitionState, step *wire.PassStep) {
 		if it.Size > 0 {
 			replace(w, st, it.Place, deletionOf(it))
 			fileRecords(w, st, place(it.Place).hash(), recordsOfExpiry(st, it))
-			if files(st) {
+			if Files(st) {
 				fileRow(w, st, &wire.HistoryRow{Hash: place(it.Place).hash(), Key: place(it.Place).key(), Records: 1, Patches: it.Patches, Expired: true})
 			}
 			applyUndo(w, st.Desc.Table, place(it.Place).hash(), place(it.Place).key(), it.Undo)

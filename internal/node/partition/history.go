@@ -45,9 +45,6 @@ func runsIn(disk store.Reader, table uint64, homes keyspace.Range) (runs []run) 
 	return runs
 }
 
-// files reports whether writes have rows in the partition's era.
-func files(st *wire.PartitionState) bool { return st.History.GetShards() > 0 }
-
 // eraOf returns the era in which the partition's next write will be.
 func eraOf(st *wire.PartitionState) uint64 {
 	return max(st.History.GetEra(), st.Settings.GetHistory().GetEra())
@@ -89,6 +86,9 @@ func HistoryBytes(st *wire.PartitionState) (bytes int64) {
 	}
 	return bytes
 }
+
+// Files reports whether a partition's history grows with its writes. It accepts nil.
+func Files(st *wire.PartitionState) bool { return st.GetHistory().GetShards() > 0 }
 
 // StoredBytes returns about how large a snapshot of a partition is.
 func StoredBytes(st *wire.PartitionState) int64 { return st.Bytes + HistoryBytes(st) }

@@ -135,6 +135,14 @@ func needlessMarks(marks []*wire.TrimStep_Run, shards int) (needless []*wire.Tri
 	return needless
 }
 
+// TrimmedSpans returns what a step deletes.
+func TrimmedSpans(table uint64, step *wire.TrimStep) (spans []store.Span) {
+	for _, trimmed := range step.Runs {
+		spans = append(spans, run{table, trimmed.Home, trimmed.Era}.span(0, trimmed.ThroughUs))
+	}
+	return spans
+}
+
 func applyTrim(w store.Writer, st *wire.PartitionState, step *wire.TrimStep) {
 	for _, trimmed := range step.Runs {
 		r := run{st.Desc.Table, trimmed.Home, trimmed.Era}

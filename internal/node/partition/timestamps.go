@@ -16,7 +16,7 @@ import (
 func NeedsDate(st *wire.PartitionState, cmd *wire.Command) bool {
 	write := cmd.GetWrite()
 	if write == nil {
-		return cmd.GetTick() != 0 || files(st) && cmd.GetSweep() != nil
+		return cmd.GetTick() != 0 || Files(st) && cmd.GetSweep() != nil
 	}
 	for it := range write.Items {
 		if it.Change.GetRecords() > 0 || it.Lock != nil || len(it.Commitments) > 0 || it.AfterUs != 0 {
@@ -36,7 +36,7 @@ func stampWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 		for _, c := range it.Commitments {
 			c.CommitUs = first
 		}
-		if it.Change.GetRecords() == 0 || !files(st) {
+		if it.Change.GetRecords() == 0 || !Files(st) {
 			continue
 		}
 		row := &wire.HistoryRow{Hash: it.Hash, Key: it.Key, Records: it.Change.Records, Patches: it.Change.Patches, Item: decodeRow(it.Change.Row).item}

@@ -37,6 +37,9 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 				r.saveState(r.host.Batch())
 				r.owner.Compare(cmd)
 			}
+			if trim := cmd.GetSweep().GetTrim(); took && trim != nil {
+				r.owner.Trimmed(partition.TrimmedSpans(r.name.Table, trim))
+			}
 			if own {
 				r.owner.Applied(cmd, took)
 			}

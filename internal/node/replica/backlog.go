@@ -28,7 +28,9 @@ type backlog struct {
 	weighedFrom, weighedTo, weight uint64
 }
 
-func (b *backlog) beginAt(st *wire.PartitionState) { b.bytes, b.fence = st.Bytes, st.Fence }
+func (b *backlog) beginAt(st *wire.PartitionState) {
+	b.bytes, b.fence = partition.StoredBytes(st), st.Fence
+}
 
 // reviewBacklogs ends a Flush. A leader that has a full disk, or a follower with one, has a Flush about every second.
 func (fs *followers) reviewBacklogs(now time.Duration) {
@@ -60,7 +62,7 @@ func (fs *followers) shouldGiveUp(f *follower) bool {
 // wouldFree reports whether a backlog is worth the reserve of the follower's disk: it is small, and it either deletes
 // more than it takes, or forgets request IDs and adds no items. Forgetting raises the fence, and little else does.
 func (fs *followers) wouldFree(f *follower) bool {
-	shrunk, forgot := f.backlog.bytes-fs.state.Bytes, f.backlog.fence != fs.state.Fence
+	shrunk, forgot := f.backlog.bytes-partition.StoredBytes(fs.state), f.backlog.fence != fs.state.Fence
 	if shrunk < 0 || shrunk == 0 && !forgot || f.holds() < fs.log.record.Truncated {
 		return false
 	}

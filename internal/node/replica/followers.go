@@ -56,6 +56,7 @@ type follower struct {
 	nextOffer  time.Duration // of leadership: not before, since it left the last one untaken
 	rebuild    rebuild
 	fullness   wire.Fullness
+	crowded    bool          // by the table's history
 	lastSeen   time.Duration // alive, and with room on its disk
 	backlog    backlog
 }
@@ -94,7 +95,7 @@ func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
 	if !f.confirmed && m.Round >= f.round {
 		f.confirmed, f.epoch = true, fs.host.Peer(fs.member(f).Address).Epoch
 	}
-	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness
+	f.unanswered, f.silent, f.fullness, f.crowded = 0, false, m.Fullness, m.Crowded
 	f.answered = max(f.answered, m.Round)
 	if logged = raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match; logged {
 		f.match, f.progressed, f.stalled = m.Index, true, false

@@ -45,6 +45,7 @@ func (h *fakeHost) Delay() time.Duration                         { return 0 }
 func (h *fakeHost) AnswerTimer(string) *AnswerTimer              { return new(AnswerTimer) }
 func (h *fakeHost) Level() *level.Gate                           { return h.gate }
 func (h *fakeHost) MayLead() bool                                { return true }
+func (h *fakeHost) Crowded(uint64) bool                          { return false }
 func (h *fakeHost) RoomWithoutLogs() int64                       { return 0 }
 func (h *fakeHost) Fullness() wire.Fullness                      { return h.fullness }
 func (h *fakeHost) Send(_ string, m *wire.PeerMessage)           { h.sent = append(h.sent, m) }

@@ -35,6 +35,7 @@
 //	entries        an index's leader takes them      index_entries.go
 //	ticker         a leader's clock, for streams     history_clock.go
 //	historyReads   reads of partitions' histories    history_reads.go
+//	historySizes   which tables are filling the disk history_room.go
 //	comparer       a leader compares its replicas    compare_leader.go
 //	readings       each replica's part in that       compare_reading.go
 //	collector      tombstones that can go            group_tombstones.go

@@ -31,6 +31,7 @@ type group struct {
 	run       runEntry
 	report    reportEntry
 	footprint footprint // as the shard has counted it
+	history   int64     // bytes, likewise
 }
 
 func (s *Shard) add(name replica.Name, start func(*group) *replica.Replica) *group {
@@ -95,6 +96,7 @@ func (g *group) flush() {
 	}
 	g.track()
 	g.s.footprint.recount(g)
+	g.s.host.histories.recount(g)
 	due := g.replica.Due()
 	if g.lead != nil {
 		g.lead.review()
@@ -218,6 +220,7 @@ const reclaimBytes = 16 << 20
 func (g *group) retire() {
 	g.retired = true
 	g.s.footprint.recount(g)
+	g.s.host.histories.recount(g)
 	g.hold(nil)
 	if g.lead != nil {
 		g.resign()
@@ -265,6 +268,12 @@ func (g *group) logAttrs() []any {
 func (g *group) Applied(cmd *wire.Command, took bool) {
 	if g.lead != nil {
 		g.lead.applied(cmd, took)
+	}
+}
+
+func (g *group) Trimmed(spans []store.Span) {
+	if g.s.host.conditions.DiskFull() || g.s.host.Crowded(g.name.Table) { // or else ordinary compactions are soon enough
+		g.s.host.reclaim = append(g.s.host.reclaim, spans...)
 	}
 }
 

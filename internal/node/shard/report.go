@@ -100,6 +100,7 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	report.Tombstones = append(report.Tombstones, s.collector.report(now, s.cfg.Rand)...)
 	report.Tombstones = append(report.Tombstones, s.reports.inquiries()...)
 	report.Tombstones, s.reports.silent = append(report.Tombstones, s.reports.silent...), nil
+	reportCrowding(s.host, report)
 	if orphan := s.reports.orphan; now < orphan.until {
 		report.OrphanedLocks = append(report.OrphanedLocks, orphan.table)
 	}

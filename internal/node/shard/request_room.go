@@ -18,6 +18,8 @@ type roomWait struct {
 	l     *leadership
 	until time.Duration // zero unless a write has waited since there last was room
 	calls []*call       // at most maxHeld, none of which admission has seen
+
+	nextLook time.Duration // at the followers' disks, while their history refuses writes
 }
 
 // holds reports whether it has taken a write for which there is no room now.

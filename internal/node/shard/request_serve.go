@@ -198,6 +198,9 @@ func (s *server) admit(g *group, c *call) {
 		}
 		return
 	}
+	if g.replica.State().History != nil && refusesForHistory(s, g, c) {
+		return
+	}
 	if c.req.Step != nil && redirectsStep(s, g, c) {
 		return
 	}

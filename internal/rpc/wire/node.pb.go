@@ -3324,6 +3324,7 @@ type NodeReport struct {
 	OrphanedLocks     []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                               // some of the tables that have a lock whose outcome is lost
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	CrowdingTables    []uint64               `protobuf:"fixed64,140,rep,packed,name=crowding_tables,json=crowdingTables,proto3" json:"crowding_tables,omitempty"`     // those whose histories are filling its disk, which then counts as full
 	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
 	PaceNs            int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`                                       // between its batches, because its network is late
 	Slow              bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
@@ -3488,6 +3489,13 @@ func (x *NodeReport) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *NodeReport) GetCrowdingTables() []uint64 {
+	if x != nil {
+		return x.CrowdingTables
+	}
+	return nil
 }
 
 func (x *NodeReport) GetCrowdedBySetAside() bool {
@@ -4320,7 +4328,7 @@ const file_node_proto_rawDesc = "" +
 	"uncompared\x18\x82\x06 \x01(\bR\n" +
 	"uncompared\x12\x1b\n" +
 	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputed\x12$\n" +
-	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xd3\n" +
+	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xfd\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x128\n" +
@@ -4346,7 +4354,8 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12%\n" +
 	"\x0eorphaned_locks\x183 \x03(\x06R\rorphanedLocks\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12(\n" +
+	"\x0fcrowding_tables\x18\x8c\x01 \x03(\x06R\x0ecrowdingTables\x12/\n" +
 	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
 	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12\x12\n" +
 	"\x04slow\x18\n" +

@@ -1214,6 +1214,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		copy(tmpContainer, rhs)
 		r.OrphanedLocks = tmpContainer
 	}
+	if rhs := m.CrowdingTables; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CrowdingTables = tmpContainer
+	}
 	if rhs := m.PeersDown; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3674,6 +3679,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	}
 	if !this.Levels.EqualVT(that.Levels) {
 		return false
+	}
+	if len(this.CrowdingTables) != len(that.CrowdingTables) {
+		return false
+	}
+	for i, vx := range this.CrowdingTables {
+		vy := that.CrowdingTables[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.Membership.EqualVT(that.Membership) {
 		return false
@@ -7175,6 +7189,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.CrowdingTables) > 0 {
+		for iNdEx := len(m.CrowdingTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CrowdingTables[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CrowdingTables)*8))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Levels != nil {
 		size, err := m.Levels.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9351,6 +9376,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.Levels != nil {
 		l = m.Levels.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.CrowdingTables) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.CrowdingTables)*8)) + len(m.CrowdingTables)*8
 	}
 	if m.Membership != nil {
 		l = m.Membership.SizeVT()
@@ -17374,6 +17402,58 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CrowdingTables = append(m.CrowdingTables, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CrowdingTables) == 0 {
+					m.CrowdingTables = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CrowdingTables = append(m.CrowdingTables, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrowdingTables", wireType)
+			}
 		case 190:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)

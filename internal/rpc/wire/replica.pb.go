@@ -93,6 +93,7 @@ type RaftMessage struct {
 	Truncated     uint64                 `protobuf:"varint,12,opt,name=truncated,proto3" json:"truncated,omitempty"`                           // a leader has cut its log up to here, or every member has logged that far; its followers cut theirs no further
 	LeaseLeft     int64                  `protobuf:"varint,13,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`          // in a vote: how far ahead, in nanoseconds, the voter's last leader may have minted or yet mint
 	OnlyBadLink   bool                   `protobuf:"varint,14,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`  // in a request to hand over: the router that complains is answered, but over a bad link
+	Crowded       bool                   `protobuf:"varint,140,opt,name=crowded,proto3" json:"crowded,omitempty"`                              // in an answer: the table's history is filling the follower's disk
 	LeaderSynced  uint64                 `protobuf:"varint,61,opt,name=leader_synced,json=leaderSynced,proto3" json:"leader_synced,omitempty"` // in an append: the leader's disk has its log up to here, and the two of them are a majority. Zero says nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -222,6 +223,13 @@ func (x *RaftMessage) GetLeaseLeft() int64 {
 func (x *RaftMessage) GetOnlyBadLink() bool {
 	if x != nil {
 		return x.OnlyBadLink
+	}
+	return false
+}
+
+func (x *RaftMessage) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
 	}
 	return false
 }
@@ -626,7 +634,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xd1\x03\n" +
+	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xec\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -644,7 +652,8 @@ const file_replica_proto_rawDesc = "" +
 	"\ttruncated\x18\f \x01(\x04R\ttruncated\x12\x1d\n" +
 	"\n" +
 	"lease_left\x18\r \x01(\x03R\tleaseLeft\x12\"\n" +
-	"\ronly_bad_link\x18\x0e \x01(\bR\vonlyBadLink\x12#\n" +
+	"\ronly_bad_link\x18\x0e \x01(\bR\vonlyBadLink\x12\x19\n" +
+	"\acrowded\x18\x8c\x01 \x01(\bR\acrowded\x12#\n" +
 	"\rleader_synced\x18= \x01(\x04R\fleaderSynced\"R\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +

@@ -37,6 +37,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Truncated = m.Truncated
 	r.LeaseLeft = m.LeaseLeft
 	r.OnlyBadLink = m.OnlyBadLink
+	r.Crowded = m.Crowded
 	r.LeaderSynced = m.LeaderSynced
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -257,6 +258,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.LeaderSynced != that.LeaderSynced {
+		return false
+	}
+	if this.Crowded != that.Crowded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -485,6 +489,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Crowded {
+		i--
+		if m.Crowded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LeaderSynced != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderSynced))
@@ -1000,6 +1016,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.LeaderSynced != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderSynced))
 	}
+	if m.Crowded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1485,6 +1504,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

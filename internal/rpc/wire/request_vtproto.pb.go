@@ -234,6 +234,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Locked = m.Locked
 	r.TimestampUs = m.TimestampUs
 	r.DiskFull = m.DiskFull
+	r.HistoryFull = m.HistoryFull
 	r.Disputed = m.Disputed
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
@@ -743,6 +744,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.TimestampUs != that.TimestampUs {
+		return false
+	}
+	if this.HistoryFull != that.HistoryFull {
 		return false
 	}
 	if this.Index != that.Index {
@@ -1771,6 +1775,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.HistoryFull {
+		i--
+		if m.HistoryFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.TimestampUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampUs))
 		i--
@@ -2346,6 +2362,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.TimestampUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampUs))
+	}
+	if m.HistoryFull {
+		n += 3
 	}
 	l = len(m.Index)
 	if l > 0 {
@@ -4687,6 +4706,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HistoryFull = bool(v != 0)
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)

@@ -65,7 +65,7 @@ var introduced = map[Level][]string{
 		// History.
 		"Settings.history", "PartitionState.timestamp_us", "PartitionState.history", "Command.least_us", "Command.tick", "WriteCommand.after_us",
 		"Change.records", "Change.patches", "SweepCommand.trim", "SweptItem.patches", "Request.HISTORY", "PartitionStatus.history_bytes",
-		"Step.after_us", "Commitment.commit_us", "Settlement.commit_us", "Reply.timestamp_us",
+		"Step.after_us", "Commitment.commit_us", "Settlement.commit_us", "Reply.timestamp_us", "RaftMessage.crowded", "NodeReport.crowding_tables", "Reply.history_full",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",

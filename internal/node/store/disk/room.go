@@ -150,6 +150,14 @@ func (e *Engine) RoomWithoutLogs() int64 {
 	return min(e.Free(), math.MaxInt64/2) + int64(logs) - e.room.reserve
 }
 
+// HistoryRoom returns how large one table's history may be before it counts as filling the disk. That falls with the room that is
+// left, so the largest is stopped first, and with over an hour of a day's history to spare. All but the smallest stop short of the reserve.
+func (e *Engine) HistoryRoom() int64 {
+	const perFreeByte, smallInReserve = 16, 8
+	spare := min(e.Free(), math.MaxInt64/perFreeByte) - 2*e.room.reserve
+	return max(perFreeByte*spare, e.room.reserve/smallInReserve)
+}
+
 // WaitingForRoom reports whether some write is blocked until space is freed.
 func (e *Engine) WaitingForRoom() bool { return e.room.starved.Load() > 0 }
 
