@@ -178,9 +178,9 @@ func TestTimestampsAndRetentionOutlastClocksThatJump(t *testing.T) {
 
 func TestAMovedReplicaHasTheRowsAndMarksAndLeavesNoneBehind(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d")
-	st.keepHistory(time.Minute, 0)
+	st.keepHistory(time.Hour, 0)
 	st.write(5)
-	st.run(70 * time.Second)
+	st.run(70 * time.Minute)
 	st.write(3)
 	st.admin(0, st.moveOp("c", "d"))
 	st.wantSettled(0, "a", "b", "d")
