@@ -72,7 +72,7 @@ func (k *cutter) delays(c *call) bool {
 func (k *cutter) yieldRoom() {
 	r := k.l.g.replica
 	for _, cut := range r.State().Cuts {
-		if cut.IsKept() && !r.AsLeader().HasRoom(wire.Fullness_FULL) && !r.AsLeader().OthersHaveRoom() {
+		if cut.IsKept() && !r.AsLeader().HasRoom(wire.Fullness_FULL) && !r.AsLeader().Disks().OthersHaveRoom() {
 			k.want(cut.At(wire.Cut_RELEASED))
 		}
 	}

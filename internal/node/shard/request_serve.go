@@ -253,7 +253,7 @@ func (s *server) write(g *group, c *call) {
 // refuseForRoom ends a write that the disks have no room for. If only this one is full, the partition
 // is about to have another leader, and the router is left to find it.
 func (s *server) refuseForRoom(g *group, c *call) {
-	if g.replica.AsLeader().OthersHaveRoom() {
+	if g.replica.AsLeader().Disks().OthersHaveRoom() {
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 		return
 	}
