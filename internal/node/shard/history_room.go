@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heatsink/internal/node/partition"
-	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
 
