@@ -9,4 +9,4 @@ With 7 s between the faults it was 1.05 s. Nothing was lost or refused: `e2e/scr
 
 **It is open.** No fix has been tried. `TestNoWriteWaitsLongForADeafLeaderAfterAnotherCut` is marked as expected to fail.
 
-**In the simulation.** Shorter [gaps between inquiries](../checking-every-throttle.md#what-was-built) reshuffled seed 1000620092 into this shape, and it is marked. The follower whose cut had ended 1.5 s earlier gave the deaf leader up after 1.0 s, and the other after 0.35 s. A quiet key's writes stopped for 1.8 s.
+**In the simulation.** Shorter [gaps between inquiries](../checking-every-throttle.md#what-was-built) reshuffled seed 1000620092 into this shape, and a later change reshuffled it out again. The follower whose cut had ended 1.5 s earlier gave the deaf leader up after 1.0 s, and the other after 0.35 s. A quiet key's writes stopped for 1.8 s.
