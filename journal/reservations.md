@@ -34,6 +34,7 @@ The pool served 578 entries under both, in the one seed that was compared. If ea
 
 - A round trip, but no log entry, for each transaction on a hot item. On a pool that combines its writes, and refuses nothing, the median entry went from 7.4 to 7.7 ms to 8.1 to 8.3 in the simulation.
 - A reservation that is never used stays paid. So if the players' table is over its budget, entries that it refuses waste the pool's room. Only what hot keys may take is at stake. Giving it back would need another message, and was not built.
+- A reservation dies with its leader. The decisions that were in doubt then compete for admission at the next one, with their locks held. In six simulated crashes, the slowest player's own write took 11 to 58 ms in five, and 418 ms in one.
 
 ## Options that lost
 
