@@ -47,6 +47,7 @@ type Report struct {
 	Commits             int            // transactions that were acknowledged as made
 	BystandersThrottled int
 	BackupReads         int     // items whose state in a backup was checked
+	Records             int     // of streams
 	IndexComparisons    int     // of a table with its indexes
 	BudgetPeak          float64 // the largest share of a budget used in 10 s
 	Faults              map[string]int
@@ -75,6 +76,7 @@ func Check(h *History) *Report {
 	checkTransactions(transactions, r)
 	checkSerializable(items, transactions, r.reporter(Serializable))
 	checkBackups(items, r.reporter(BackupsWhole))
+	r.Records = checkStreams(h, items, transactions, r.reporter(StreamsExact))
 	checkAnswers(h, r.reporter(Answered))
 	checkUnknown(h, r.reporter(UnknownIsRare))
 	checkBystanders(h, r.reporter(NotRefused))
@@ -163,9 +165,9 @@ func (r *Report) String() string {
 		violations += len(all)
 	}
 	return fmt.Sprintf("faults: %s\nattempts: %s\nrefusals: %s\n"+
-		"replays %d, writes left undecided %d, transactions committed %d, bystanders throttled %d, items checked in backups %d, comparisons with indexes %d, most of a budget used %.1f%%\n"+
+		"replays %d, writes left undecided %d, transactions committed %d, bystanders throttled %d, items checked in backups %d, records of streams %d, comparisons with indexes %d, most of a budget used %.1f%%\n"+
 		"seed %d: %d operations, %d violations",
-		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.Commits, r.BystandersThrottled, r.BackupReads, r.IndexComparisons, 100*r.BudgetPeak,
+		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.Commits, r.BystandersThrottled, r.BackupReads, r.Records, r.IndexComparisons, 100*r.BudgetPeak,
 		r.Seed, r.Operations, violations)
 }
 

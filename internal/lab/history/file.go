@@ -9,7 +9,7 @@ import (
 )
 
 // Save writes the history as lines of JSON, made for grep and jq: first the seed,
-// limits and faults, then one line for each attempt. Times are in nanoseconds.
+// limits, faults and streams, then one line for each attempt. Times are in nanoseconds.
 func (h *History) Save(path string) error {
 	file, err := os.Create(path)
 	if err != nil {

@@ -23,6 +23,7 @@ type History struct {
 	Budgets  map[string]Budget // by table; a table without one is unchecked
 	Faults   []Fault
 	Outages  []Outage  `json:",omitempty"`
+	Streams  []Stream  `json:",omitempty"`
 	Attempts []Attempt `json:",omitempty"`
 }
 

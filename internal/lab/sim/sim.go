@@ -100,7 +100,8 @@ type world struct {
 	bank      *bank   // nil unless there are transactions
 	guilds    *guilds // nil unless a table has global indexes
 
-	seals *sealWatch // nil unless there are planned reboots
+	consumers *consumers // nil unless tables have streams
+	seals     *sealWatch // nil unless there are planned reboots
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
@@ -197,7 +198,7 @@ func (w *world) survive(play func()) {
 
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
-	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstBankSeed) && !among(seed, firstProxiedSeed) {
+	if seed := w.history.Seed; seed%2 == 0 && !hasStreams(seed) && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstBankSeed) && !among(seed, firstProxiedSeed) {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
@@ -223,6 +224,9 @@ func (w *world) play() {
 	}
 	if among(w.history.Seed, firstGlobalIndexSeed) || w.bank != nil && w.history.Seed%3 == 0 {
 		playGuilds(w)
+	}
+	if hasStreams(w.history.Seed) {
+		w.consumers = addStreams(w)
 	}
 	w.meddle()
 	if comparesReplicas(w.history.Seed) {

@@ -164,8 +164,6 @@ func (t *ProvisionedThroughput) constrain(broken *violations, path string) {
 
 func (s *settings) supported() error {
 	switch {
-	case s.StreamSpecification.change().GetEnable():
-		return Unsupported("streams (StreamSpecification)")
 	case s.SSESpecification.Enabled || s.SSESpecification.SSEType != "" || s.SSESpecification.KMSMasterKeyId != "":
 		return Unsupported("encryption at rest (SSESpecification)")
 	case s.TableClass != "" && s.TableClass != "STANDARD":
