@@ -12,6 +12,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams"
 
 	. "heatsink/internal/lab/e2etest"
 )
@@ -32,7 +33,10 @@ func (m modelChecker) Do(request *http.Request) (*http.Response, error) {
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	_, call, _ := strings.Cut(request.Header.Get("X-Amz-Target"), ".")
-	method, _ := reflect.TypeFor[*dynamodb.Client]().MethodByName(call)
+	method, found := reflect.TypeFor[*dynamodb.Client]().MethodByName(call)
+	if !found {
+		method, _ = reflect.TypeFor[*dynamodbstreams.Client]().MethodByName(call)
+	}
 	var answer any
 	err = json.Unmarshal(body, &answer)
 	m.check(call, answer, method.Type.Out(0))
@@ -50,7 +54,7 @@ func (m modelChecker) check(path string, value any, model reflect.Type) {
 				m.check(path+"."+name, member, model.Elem())
 			} else if model.Kind() == reflect.Interface { // an attribute's value
 				continue
-			} else if field, ok := model.FieldByName(name); ok {
+			} else if field, ok := model.FieldByName(strings.ToUpper(name[:1]) + name[1:]); ok && (field.Name == name || path == "GetRecords.Records") {
 				m.check(path+"."+name, member, field.Type)
 			} else {
 				m.t.Errorf("the model has no %s.%s", path, name)

@@ -25,6 +25,8 @@ type Table struct {
 	Partitions                int  // to start with; zero follows from the budgets
 	Fixed                     bool // no automatic splits or merges
 	ShareReads, CombineWrites bool
+	Stream                    bool   // with both images
+	StreamShards              int    // zero follows from the budgets
 	SortKey                   string // a number, if it has one
 	Indexes                   []Index
 }
@@ -44,6 +46,9 @@ func (c *Client) CreateTable(ctx context.Context, t Table) error {
 	if t.CombineWrites {
 		tags = append(tags, object{"Key": "heatsink:combine-writes", "Value": "on"})
 	}
+	if t.StreamShards > 0 {
+		tags = append(tags, object{"Key": "heatsink:stream-shards", "Value": strconv.Itoa(t.StreamShards)})
+	}
 	in := object{
 		"TableName":             t.Name,
 		"AttributeDefinitions":  []object{{"AttributeName": "pk", "AttributeType": "S"}},
@@ -52,6 +57,9 @@ func (c *Client) CreateTable(ctx context.Context, t Table) error {
 	}
 	if len(tags) > 0 {
 		in["Tags"] = tags
+	}
+	if t.Stream {
+		in["StreamSpecification"] = object{"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"}
 	}
 	if t.SortKey != "" {
 		in["AttributeDefinitions"] = append(in["AttributeDefinitions"].([]object), object{"AttributeName": t.SortKey, "AttributeType": "N"})

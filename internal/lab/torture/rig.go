@@ -50,6 +50,7 @@ type Rig struct {
 	tables     []client.Table
 	backups    []workload.Backup
 	indexed    []indexedTable
+	consumers  []*workload.Consumer
 	stalled    error // why the script ended early
 }
 
@@ -75,6 +76,9 @@ func Attach(m cluster.Manifest, dir string, seed uint64) *Rig {
 
 // Close kills the cluster, if it is the rig's own.
 func (r *Rig) Close() {
+	for _, c := range r.consumers {
+		c.Stop()
+	}
 	r.Recorder.Close()
 	r.Operator.Close()
 	if r.Machines != nil {
@@ -82,14 +86,16 @@ func (r *Rig) Close() {
 	}
 }
 
-// AddTable creates a table, which must be whole from then on whenever the rig waits for health.
+// AddTable creates a table, which must be whole from then on whenever the rig waits for health. Its stream, if any, is read until the Verdict.
 func (r *Rig) AddTable(ctx context.Context, table client.Table) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	if err := workload.Until(ctx, func() error { return r.Operator.CreateTable(ctx, table) }); err != nil {
 		return err
 	}
-	r.tables = append(r.tables, table)
+	if r.tables = append(r.tables, table); table.Stream {
+		return r.follow(ctx, table.Name)
+	}
 	return nil
 }
 
@@ -195,7 +201,10 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	after := r.History().Attempts[played:]
 	unrestored := r.readBackups(ctx)
 
+	streams, unread := r.finishStreams(ctx)
+
 	h := r.History()
+	h.Streams = streams
 	h.Seed, h.Ceiling, h.Budgets = r.seed, r.ceiling, map[string]history.Budget{}
 	for _, table := range r.tables {
 		h.Budgets[table.Name] = history.Budget{Read: table.ReadBudget, Write: table.WriteBudget, SharedReads: table.ShareReads, CombinedWrites: table.CombineWrites}
@@ -205,6 +214,9 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	report := history.Check(h)
 	if stalled != nil {
 		report.Breach(Recovers, stalled.Error())
+	}
+	if unread != nil {
+		report.Breach(history.StreamsRepeat, unread.Error())
 	}
 	if unrestored != nil {
 		report.Breach(Restores, unrestored.Error())

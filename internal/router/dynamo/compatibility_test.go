@@ -52,6 +52,8 @@ func TestWhatDynamoDBRejects(t *testing.T) {
 		{"UntagResource", arn + `,'TagKeys':['']`, "tagKeys.1.member"},
 		{"BatchGetItem", `'RequestItems':{'players':{'Keys':[{'pk':{'S':'a'}}],'ProjectionExpression':'a'},'bags':{'Keys':[{'pk':{'S':'a'},'sk':{'N':'1'}}],'AttributesToGet':['a']}}`, "both expression and non-expression"},
 		{"CreateTable", newTable + `,'StreamSpecification':{'StreamEnabled':false,'StreamViewType':'KEYS_ONLY'}`, "stream disabled"},
+		{"CreateTable", newTable + `,'StreamSpecification':{'StreamEnabled':true}`, "StreamViewType must be"},
+		{"CreateTable", newTable + `,'StreamSpecification':{'StreamViewType':'ALL'}`, "2 validation errors"},
 		{"CreateTable", newTable + `,'SSESpecification':{'KMSMasterKeyId':'mine'}`, "encryption"},
 		{"ListTables", `'ExclusiveStartTableName':'a;b'`, "exclusiveStartTableName"},
 		{"ListTables", `'ExclusiveStartTableName':''`, "exclusiveStartTableName"},
