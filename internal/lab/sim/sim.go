@@ -226,7 +226,7 @@ func (w *world) play() {
 		playGuilds(w)
 	}
 	if hasStreams(w.history.Seed) {
-		w.consumers = addStreams(w)
+		w.consumers = w.control.addStreams()
 	}
 	w.meddle()
 	if comparesReplicas(w.history.Seed) {

@@ -62,7 +62,8 @@ type latestCall struct {
 }
 
 // addStreams comes before the tables' creation is first tried.
-func addStreams(w *world) *consumers {
+func (control *control) addStreams() *consumers {
+	w := control.w
 	c := &consumers{w: w, rng: rand.New(rand.NewPCG(w.history.Seed, 74))}
 	growing := w.control.create(specOf(growingTable, 30, 30, 1, true), 0)
 	w.history.Budgets[growingTable] = history.Budget{Read: grownBudget, Write: grownBudget}
