@@ -1,9 +1,6 @@
 package dispatch
 
 import (
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"heatsink/internal/rpc/wire"
@@ -43,46 +40,30 @@ func (a *answerer) take(answers []answer) bool {
 	if a.loops == evloop.None || len(answers) == 0 {
 		return len(answers) == 0
 	}
-	a.light.add(answers, true)
-	a.heavy.add(answers, false)
+	for len(answers) > 0 {
+		to, alike := a.queueOf(answers[0]), 1
+		for alike < len(answers) && a.queueOf(answers[alike]) == to {
+			alike++
+		}
+		to.add(answers[:alike]...)
+		answers = answers[alike:]
+	}
 	a.loops.Notify()
 	return true
 }
 
+func (a *answerer) queueOf(of answer) *answerQueue {
+	if of.reply.Status == wire.Reply_DONE && of.reply.GatherNs == 0 {
+		return &a.light
+	}
+	return &a.heavy
+}
+
 // An answerQueue is an evloop.Backlog. It needs no bound of its own, since each answer has a client that waits for it.
 type answerQueue struct {
+	fifo[answer]
 	turn time.Duration // for how long a loop works on it in a round
-	len  atomic.Int32
-
-	mu      sync.Mutex
-	answers []answer
-	given   int // of those
 }
-
-func (q *answerQueue) add(answers []answer, light bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, a := range answers {
-		if (a.reply.Status == wire.Reply_DONE && a.reply.GatherNs == 0) == light {
-			q.answers = append(q.answers, a)
-		}
-	}
-	q.len.Store(int32(len(q.answers) - q.given))
-}
-
-// take fills as much of the room as it can, with the oldest.
-func (q *answerQueue) take(room []answer) []answer {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	n := copy(room, q.answers[q.given:])
-	if q.given += n; 2*q.given >= len(q.answers) {
-		q.answers, q.given = slices.Delete(q.answers, 0, q.given), 0
-	}
-	q.len.Add(int32(-n))
-	return room[:n]
-}
-
-func (q *answerQueue) Len() int { return int(q.len.Load()) }
 
 func (q *answerQueue) Work() {
 	var room [4]answer

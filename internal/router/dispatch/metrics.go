@@ -1,6 +1,9 @@
 package dispatch
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -13,8 +16,8 @@ type metrics struct {
 	streams prometheus.Gauge
 }
 
-func newMetrics(registry prometheus.Registerer, stats func() routing.Stats) metrics {
-	factory := promauto.With(registry)
+func newMetrics(registry prometheus.Registerer, d *Dispatcher) metrics {
+	factory, stats := promauto.With(registry), d.stats
 	opts := func(name, help string) prometheus.Opts {
 		return prometheus.Opts{Namespace: "heatsink", Subsystem: "router", Name: name, Help: help}
 	}
@@ -38,6 +41,13 @@ func newMetrics(registry prometheus.Registerer, stats func() routing.Stats) metr
 	gauge("leaderless_partitions", "Partitions for whose leader requests are waiting.", func(s routing.Stats) float64 { return float64(s.Holds) })
 	gauge("queued_requests", "Requests that wait for room in an overloaded node's window.", func(s routing.Stats) float64 { return float64(s.Queued) })
 	gauge("lateness_seconds", "How much longer than usual round trips to most nodes take.", func(s routing.Stats) float64 { return s.Lateness.Seconds() })
+	seconds := func(name, help string, sum *atomic.Int64) {
+		factory.NewCounterFunc(prometheus.CounterOpts(opts(name, help)), func() float64 { return time.Duration(sum.Load()).Seconds() })
+	}
+	seconds("lock_held_seconds_total", "Time for which the lock around routing was held. The router is full as its rate nears 1.", &d.held)
+	seconds("lock_waited_seconds_total", "Time that requests and batches waited for that lock, summed. Its rate is how many wait on average.", &d.waited)
+	factory.NewGaugeFunc(prometheus.GaugeOpts(opts("answers_waiting", "Finished requests whose responses have yet to be written.")),
+		func() float64 { return float64(d.answerer.light.Len() + d.answerer.heavy.Len()) })
 	return metrics{
 		shed:    factory.NewCounter(prometheus.CounterOpts(opts("shed_total", "Requests for hot keys refused here, on their leaders' word."))),
 		streams: factory.NewGauge(prometheus.GaugeOpts(opts("node_streams", "Open streams to storage nodes."))),

@@ -17,7 +17,7 @@ func (d *Dispatcher) Transact(tables []*Table, requests []*wire.Request, digest 
 	for i, t := range tables {
 		states[i] = t.state
 	}
-	now := d.enter()
-	defer d.leave(now)
-	d.router.Transactions.Run(now, states, requests, digest, deadline.Sub(d.started), gone, answer)
+	d.do(func(now time.Duration) {
+		d.router.Transactions.Run(now, states, requests, digest, deadline.Sub(d.started), gone, answer)
+	})
 }
