@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/intake"
 	"heatsink/internal/rpc/link"
@@ -22,6 +23,7 @@ type routerStream struct {
 	replies *link.Outbox[*wire.Reply]
 	broken  chan error
 	echo    intake.Echo
+	ranks   heat.Allowance
 }
 
 func (r *routerStream) Reply(reply *wire.Reply, flow queue.Flow) {
@@ -64,6 +66,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		}
 		now := n.now()
 		r.echo.Hear(now, batch)
+		r.ranks.Earn(now, batch)
 		n.losses.Hear(now, batch)
 		n.mesh.routerEchoed(batch.EchoNs)
 		if batch.Ping && !n.silent(frozenToRouters) {
@@ -97,7 +100,7 @@ func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 		batch.Replies = replies
 		pace := r.echo.Stamp(n.now(), &batch)
 		n.losses.Tell(&batch)
-		batch.Hints = n.hints.Since(n.now(), &cursor)
+		batch.Hints = r.ranks.Spend(n.hints.Since(n.now(), &cursor))
 		batch.GapNs, batch.LatenessNs = int64(n.gap()), int64(n.mesh.lateness())
 		n.mesh.effort.sent(batch.SizeVT())
 		return max(time.Duration(batch.GapNs), pace), link.Send(task, stream, &batch)

@@ -12,7 +12,7 @@ import (
 )
 
 // While requests wait at routers' windows, their leader ranks the keys that should give way to others there.
-// Every router hears every rank, over links that are already full, so ranks are packed tightly (journal/bugs/f1-crowd-fills-the-links.md).
+// Every router is offered every rank, over links that are already full, so ranks are packed tightly (journal/bugs/f1-crowd-fills-the-links.md).
 
 const (
 	// A packed rank is the low four bytes of its key's hash, and one for its line and what it has asked for.

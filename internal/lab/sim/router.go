@@ -176,6 +176,7 @@ type stream struct {
 	// The node's end:
 	replies sender[*wire.Reply]
 	echo    intake.Echo
+	ranks   heat.Allowance
 	cursor  uint64 // in its hints
 }
 
@@ -283,6 +284,7 @@ func (s *stream) packRequests(ids []uint64, large bool) (write, time.Duration) {
 func (s *stream) takeRequests(batch *wire.RequestBatch) {
 	p := s.process
 	s.echo.Hear(p.now(), batch)
+	s.ranks.Earn(p.now(), batch)
 	p.losses.Hear(p.now(), batch)
 	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
 	if batch.Ping && !p.tracker.Stuck() {
@@ -315,7 +317,7 @@ func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Dura
 	if !large {
 		gap = max(gap, s.echo.Stamp(p.now(), batch))
 		p.losses.Tell(batch)
-		batch.Hints = p.hints.Since(p.now(), &s.cursor)
+		batch.Hints = s.ranks.Spend(p.hints.Since(p.now(), &s.cursor))
 	}
 	p.sent(batch.SizeVT())
 	return write{bytes: frameBytes + batch.SizeVT(), lose: s.fail, arrive: func() {

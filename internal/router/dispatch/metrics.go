@@ -41,6 +41,8 @@ func newMetrics(registry prometheus.Registerer, d *Dispatcher) metrics {
 	gauge("leaderless_partitions", "Partitions for whose leader requests are waiting.", func(s routing.Stats) float64 { return float64(s.Holds) })
 	gauge("queued_requests", "Requests that wait for room in an overloaded node's window.", func(s routing.Stats) float64 { return float64(s.Queued) })
 	gauge("lateness_seconds", "How much longer than usual round trips to most nodes take.", func(s routing.Stats) float64 { return s.Lateness.Seconds() })
+	factory.NewCounterFunc(prometheus.CounterOpts(opts("ranks_heard_total", "Ranks of busy keys heard from leaders. Beyond about 22,000 a second the router rations them.")),
+		func() float64 { return float64(d.shedder.RanksHeard()) })
 	seconds := func(name, help string, sum *atomic.Int64) {
 		factory.NewCounterFunc(prometheus.CounterOpts(opts(name, help)), func() float64 { return time.Duration(sum.Load()).Seconds() })
 	}

@@ -370,6 +370,7 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 		n.QueuedMs = uint32((now - n.arrived).Milliseconds())
 		batch.Notices = append(batch.Notices, n.Notice)
 	}
+	r.ration.Offer(now, batch, r.shedder.RanksHeard())
 	batch.Losing, s.notices, s.ping = s.node.link.Overflows(now), nil, false
 	return batch, max(s.gap, s.node.link.Pace())
 }
@@ -396,7 +397,7 @@ func (r *Router) end(s *Stream) {
 	r.release(s.node)
 }
 
-// Receive takes a batch from a node.
+// Receive takes a batch from a node. The caller may first give its hints to the shedder, which needs no lock, and remove them.
 func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	n := s.node
 	if n.stream != s {

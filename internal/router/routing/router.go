@@ -77,6 +77,7 @@ type Router struct {
 
 	account    liveness.Account
 	capacity   capacity
+	ration     heat.Ration
 	nodes      map[string]*node
 	holds      map[holdKey]*hold
 	outOfReach map[string]complaint // the latest of each of those nodes

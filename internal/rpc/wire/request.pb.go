@@ -203,6 +203,7 @@ type RequestBatch struct {
 	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                  // the latest ReplyBatch.stamp_ns
 	ClientsWait   bool                   `protobuf:"varint,280,opt,name=clients_wait,json=clientsWait,proto3" json:"clients_wait,omitempty"` // since it heard that stamp, the router has seen that the clients of these writes still wait
 	Losing        bool                   `protobuf:"varint,281,opt,name=losing,proto3" json:"losing,omitempty"`                              // this link is strained, and the router has lately lost a packet
+	RanksEach     float32                `protobuf:"fixed32,111,opt,name=ranks_each,json=ranksEach,proto3" json:"ranks_each,omitempty"`      // that the node may send for each of these requests and notices; zero for no limit. See heat.Ration
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +313,13 @@ func (x *RequestBatch) GetLosing() bool {
 		return x.Losing
 	}
 	return false
+}
+
+func (x *RequestBatch) GetRanksEach() float32 {
+	if x != nil {
+		return x.RanksEach
+	}
+	return 0
 }
 
 // A Notice tells of a request that waits at the router because its node is overloaded. It gets no reply.
@@ -1312,7 +1320,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\xe9\x02\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\x88\x03\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
@@ -1325,7 +1333,9 @@ const file_request_proto_rawDesc = "" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
 	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\x12\"\n" +
 	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\x12\x17\n" +
-	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\"\x9d\x01\n" +
+	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\x12\x1d\n" +
+	"\n" +
+	"ranks_each\x18o \x01(\x02R\tranksEach\"\x9d\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +

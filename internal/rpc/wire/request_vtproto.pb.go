@@ -35,6 +35,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.EchoNs = m.EchoNs
 	r.ClientsWait = m.ClientsWait
 	r.Losing = m.Losing
+	r.RanksEach = m.RanksEach
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -363,6 +364,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		return false
 	}
 	if this.SentNs != that.SentNs {
+		return false
+	}
+	if this.RanksEach != that.RanksEach {
 		return false
 	}
 	if this.Level != that.Level {
@@ -904,6 +908,14 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RanksEach != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.RanksEach))))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xfd
 	}
 	if m.SentNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentNs))
@@ -2019,6 +2031,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.SentNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentNs))
 	}
+	if m.RanksEach != 0 {
+		n += 6
+	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
@@ -2607,6 +2622,17 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 111:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanksEach", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.RanksEach = float32(math.Float32frombits(v))
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
