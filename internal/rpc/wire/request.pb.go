@@ -86,6 +86,8 @@ const (
 	Request_PROBE Request_Kind = 4
 	// Have these writes taken effect, or might they yet? It has no cost or effect, and any node answers it: see inquiry.go.
 	Request_INQUIRY Request_Kind = 5
+	// The body is a HistoryRead, and the reply's a HistoryResult. It has no cost, and may be strong. Too many are refused as BUSY.
+	Request_HISTORY Request_Kind = 6
 )
 
 // Enum value maps for Request_Kind.
@@ -97,6 +99,7 @@ var (
 		3: "SCAN",
 		4: "PROBE",
 		5: "INQUIRY",
+		6: "HISTORY",
 	}
 	Request_Kind_value = map[string]int32{
 		"GET":     0,
@@ -105,6 +108,7 @@ var (
 		"SCAN":    3,
 		"PROBE":   4,
 		"INQUIRY": 5,
+		"HISTORY": 6,
 	}
 )
 
@@ -1354,7 +1358,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc4\f\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xd1\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1415,14 +1419,15 @@ const file_request_proto_rawDesc = "" +
 	"\anoticed\x18\x1f \x01(\bR\anoticed\x12\x14\n" +
 	"\x05timed\x18( \x01(\bR\x05timed\x122\n" +
 	"\tpage_step\x18x \x01(\x0e2\x15.heatsink.v1.PageStepR\bpageStep\x12\x1e\n" +
-	"\vpage_age_ns\x18y \x01(\x03R\tpageAgeNs\"G\n" +
+	"\vpage_age_ns\x18y \x01(\x03R\tpageAgeNs\"T\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x97\x06\n" +
+	"\aINQUIRY\x10\x05\x12\v\n" +
+	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\x97\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
