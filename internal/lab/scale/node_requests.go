@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 )
@@ -20,7 +21,8 @@ type Manner struct {
 	Jitter   time.Duration `help:"The mean of a random extra on each round trip."`
 	Service  time.Duration `help:"The mean time that a request takes in its node, whatever the load."`
 	Lateness time.Duration `help:"How late the nodes say that they are."`
-	Ranks    int           `help:"Ranks of keys that all the nodes together send each router a second."`
+	Ranks    int           `help:"Ranks of keys that all the nodes together offer each router a second."`
+	Capacity int           `help:"Requests a second that each node can serve, in order of arrival (default: any number)."`
 }
 
 // value is in every item that is written or read.
@@ -72,7 +74,9 @@ type session struct {
 	node        *node
 	stream      link.Stream[wire.ReplyBatch, wire.RequestBatch]
 	cursor      uint64 // in the node's hints
+	ranks       heat.Allowance
 	echo, heard time.Duration
+	busyUntil   time.Duration // see Manner.Capacity
 }
 
 // serve puts the network's whole round trip on the way in, where a stream keeps its order.
@@ -95,13 +99,14 @@ func (n *node) serve(ctx context.Context, stream link.Stream[wire.ReplyBatch, wi
 func (s *session) take(batch *wire.RequestBatch) {
 	w := s.node.world
 	s.echo, s.heard = time.Duration(batch.StampNs), w.now()
+	s.ranks.Earn(s.heard, batch)
 	var atOnce []*wire.Reply
 	w.mu.RLock()
 	for _, request := range batch.Requests {
-		if reply, half := s.node.answer(request), w.manner.Load().Service/2; half == 0 || request.Kind == wire.Request_PROBE {
+		if reply, took := s.node.answer(request), s.timeFor(request); took == 0 {
 			atOnce = append(atOnce, reply)
 		} else {
-			w.delayed.after(exponential(half)+exponential(half), 0, func() { s.send(reply) })
+			w.delayed.after(took, 0, func() { s.send(reply) })
 		}
 	}
 	w.mu.RUnlock()
@@ -110,11 +115,23 @@ func (s *session) take(batch *wire.RequestBatch) {
 	}
 }
 
+// timeFor draws the time that a request spends in the node.
+func (s *session) timeFor(request *wire.Request) time.Duration {
+	if request.Kind == wire.Request_PROBE {
+		return 0
+	}
+	m := s.node.world.manner.Load()
+	if s.busyUntil = max(s.busyUntil, s.heard); m.Capacity > 0 {
+		s.busyUntil += time.Second / time.Duration(m.Capacity)
+	}
+	return s.busyUntil - s.heard + exponential(m.Service/2) + exponential(m.Service/2)
+}
+
 func (s *session) send(replies ...*wire.Reply) {
 	now := s.node.world.now()
 	batch := &wire.ReplyBatch{
 		Replies: replies, StampNs: int64(now), EchoNs: int64(s.echo), HeldNs: int64(now - s.heard),
-		LatenessNs: int64(s.node.world.manner.Load().Lateness), Hints: s.node.hints.Since(now, &s.cursor),
+		LatenessNs: int64(s.node.world.manner.Load().Lateness), Hints: s.ranks.Spend(s.node.hints.Since(now, &s.cursor)),
 	}
 	if s.echo = 0; !s.node.frozen.Load() {
 		_ = s.stream.Send(batch) // the next Recv fails too

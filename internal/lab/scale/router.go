@@ -29,7 +29,7 @@ type RouterConfig struct {
 	WarmUp      time.Duration  `help:"How long each rate is offered before it is measured." default:"3s"`
 	Each        time.Duration  `help:"How long each rate is measured." default:"6s"`
 	LoseZone    bool           `help:"Freeze a zone's nodes a third of the way through each measurement."`
-	Show        *regexp.Regexp `help:"Show the router's metrics that match, as each measurement ends. A total is shown as a rate." default:"^heatsink_router_(queued_requests|lateness_seconds)$" placeholder:"REGEXP"`
+	Show        *regexp.Regexp `help:"Show the router's metrics that match, as each measurement ends. A total is shown as a rate." default:"^heatsink_router_(queued_requests|lateness_seconds|answers_waiting|lock_.*|ranks_heard_total)$" placeholder:"REGEXP"`
 }
 
 // RunRouter prints a line for each program and rate.
@@ -100,9 +100,9 @@ func (cfg RouterConfig) trial(ctx context.Context, r *rig, router *cluster.Membe
 	}
 	perSecond := func(series string) float64 { return (after[series] - before[series]) / cfg.Each.Seconds() }
 	servedRate, cores := float64(len(took[served]))/cfg.Each.Seconds(), perSecond("process_cpu_seconds_total")
-	fmt.Fprintf(r.out, "%6.0f offered: %6.0f served, p50 %.1f p99 %.1f max %.0f ms, in the router p50 %.2f p99 %.1f | %d refused, p99 %.0f ms; %d unanswered | %.2f cores, %.0f µs each, %.0f MiB |",
+	fmt.Fprintf(r.out, "%6.0f offered: %6.0f served, p50 %.1f p99 %.1f max %.0f ms, in the router p50 %.2f p99 %.1f | %d refused, p50 %.0f p99 %.0f ms; %d unanswered | %.2f cores, %.0f µs each, %.0f MiB |",
 		rate, servedRate, quantileMs(took[served], 0.5), quantileMs(took[served], 0.99), quantileMs(took[served], 1), quantileMs(inRouter, 0.5), quantileMs(inRouter, 0.99),
-		len(took[refused]), quantileMs(took[refused], 0.99), len(took[unanswered]), cores, 1e6*cores/servedRate, after["process_resident_memory_bytes"]/(1<<20))
+		len(took[refused]), quantileMs(took[refused], 0.5), quantileMs(took[refused], 0.99), len(took[unanswered]), cores, 1e6*cores/servedRate, after["process_resident_memory_bytes"]/(1<<20))
 	for _, series := range slices.Sorted(maps.Keys(after)) {
 		if shown := after[series]; cfg.Show.MatchString(series) {
 			if strings.Contains(series, "_total") {
