@@ -193,6 +193,9 @@ func (n *node) aim(now time.Duration) aim {
 
 // offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.
 func (r *Router) offer(n *node, c *call) {
+	if n.window.lines[wire.Line_ORDINARY].stands && !c.hot() && c.queued.Cost == 0 { // only as it first comes
+		n.window.census.arrive(r.now, c.req.Table)
+	}
 	n.window.grantTurn(r.now, c)
 	switch size := n.windowSize(r.now); {
 	case n.tooLateFor(r.now, c):

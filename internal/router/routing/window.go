@@ -73,7 +73,8 @@ type window struct {
 
 	// Calls that find it full wait in the line that their keys' leaders name. Each line is judged alone, so that busy keys can't cost the others their wait.
 	lines  [wire.Line_MILDLY_HOT + 1]line
-	passed int // calls that have left since one did out of turn; see pop
+	census census // while the ordinary line stands
+	passed int    // calls that have left since one did out of turn; see pop
 }
 
 // A line is calls that wait for a window.
@@ -140,6 +141,7 @@ func (w *window) observe(now time.Duration, behind int, took time.Duration) {
 	w.behind += weight * (float64(behind+1) - w.behind)
 	w.delay += weight * (took.Seconds() - w.delay)
 	w.updated = now
+	w.census.served++
 }
 
 // An aim is what a window is sized for, which depends on the state of its link.
@@ -243,30 +245,50 @@ func (w *window) wait(now time.Duration, c *call, size int, congested bool) (ref
 		l.since, l.longest, l.moved = now, 0, 0
 	}
 	l.longest = max(l.longest, length)
-	room := min(size, places)/2 + standingRoom
-	excessive := length > w.tolerated(now, c.rank.Line, room) && (w.overloaded || congested || length > longQueue)
+	brief := max(1, min(size, places)/2) // these leave within about standingWait
+	room := brief + standingRoom
+	excessive := length > w.tolerated(now, c.rank.Line, brief) && (w.overloaded || congested || length > longQueue)
 	l.stands = l.stands || now-l.since >= standsAfter && excessive
 	l.calls.MaxLen = 0
 	if w.cuts(c.rank.Line) {
 		l.calls.MaxLen = room
 	}
 	c.queued = c.place()
-	refused = l.calls.Push(c.queued, c)
+	if l.stands && c.rank.Line == wire.Line_ORDINARY && w.shorten(c, brief) {
+		refused = []*call{c}
+	} else {
+		refused = l.calls.Push(c.queued, c)
+	}
 	if len(refused) > 0 {
 		l.refused = now
 	}
 	return refused
 }
 
-// tolerated is how long a line may stay, though it doesn't drain, without being cut to this room.
+// shorten bounds the wait in a standing line of ordinary calls. It reports whether a new one is to be refused at once, and not after it has waited in vain.
+func (w *window) shorten(c *call, brief int) (refuse bool) {
+	calls := &w.lines[wire.Line_ORDINARY].calls
+	room := calls.MaxLen
+	if w.census.crowded {
+		calls.MaxLen = brief
+	}
+	if calls.Len() <= 2*room { // those that have waited already keep their places, and the line shrinks as they leave
+		calls.MaxLen = max(calls.MaxLen, calls.Len())
+	}
+	return w.census.crowded && w.census.loud(c.req.Table) || calls.Queued(c.queued.Flow) >= max(keptPlaces, brief)
+}
+
+// tolerated is how long a line may stay, though it doesn't drain, without being cut. So many calls make a brief wait.
 // A cut refuses bystanders along with the keys of a surge that have yet to be found, so it is put off while there may be such keys.
-func (w *window) tolerated(now time.Duration, l wire.Line, room int) int {
-	early := now-w.lines[l].since < surgeFoundIn
+func (w *window) tolerated(now time.Duration, l wire.Line, brief int) int {
+	early, busierWait, room := now-w.lines[l].since < surgeFoundIn, w.waitingTo(l) < w.waiting(), brief+standingRoom
 	switch {
 	case early && l == wire.Line_SUSPECTS:
 		return longQueue
-	case early && now < w.surgeUntil || w.waitingTo(l) < w.waiting():
+	case early && (busierWait || now < w.surgeUntil):
 		return min(surgeRooms*room, longQueue)
+	case busierWait: // a thin stream's calls would reach their deadlines before they had filled so many rooms
+		return min(max(surgeRooms*brief, 2*room), longQueue)
 	default:
 		return 2 * room
 	}
@@ -276,7 +298,12 @@ func (w *window) tolerated(now time.Duration, l wire.Line, room int) int {
 func (w *window) relent(now time.Duration) {
 	for i := range w.lines {
 		l := &w.lines[i]
-		l.stands = l.stands && (l.calls.Len() > 0 || now-l.refused < recovery)
+		// A thin stream's refusals are far apart, however lasting the excess.
+		crowded := i == int(wire.Line_ORDINARY) && w.census.crowded && now-w.census.began < 2*standsAfter
+		l.stands = l.stands && (l.calls.Len() > 0 || now-l.refused < recovery || crowded)
+	}
+	if !w.lines[wire.Line_ORDINARY].stands {
+		w.census = census{}
 	}
 }
 
