@@ -231,9 +231,11 @@ func (w *window) judge(now, began time.Duration, slow bool) {
 
 // loosened doubles a size for each targetDelay without an answer, for a node that is prompt in all else. The tries
 // that it holds are then waiting for something of their own, such as a majority, and must not shut out its other partitions.
+// If answers have been taking longer, it waits as long: on a thin stream such a gap is usual, and the doublings would feed the delay.
 func (w *window) loosened(now time.Duration, size int) int {
 	const doublings = 10
-	return min(size, places) << min((now-w.updated)/targetDelay, doublings)
+	usual := max(targetDelay, time.Duration(w.delay*float64(time.Second)))
+	return min(size, places) << min((now-w.updated)/usual, doublings)
 }
 
 // wait queues a call that has found the window full, and returns those that must be refused.
