@@ -969,6 +969,7 @@ type Reply struct {
 	ShortOfTokens bool                   `protobuf:"varint,343,opt,name=short_of_tokens,json=shortOfTokens,proto3" json:"short_of_tokens,omitempty"` // a step has waited long for them
 	Locked        bool                   `protobuf:"varint,344,opt,name=locked,proto3" json:"locked,omitempty"`                                      // with send_again: its item has long been locked, so the next try is to say expects_lock
 	Stamp         []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // for a step that reads. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
+	TimestampUs   uint64                 `protobuf:"varint,140,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"`         // for a PREPARE: no earlier than its lock. For a DECIDE that has left a commitment: the commit time
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                   // is why it was refused as BUSY
 	Disputed      bool                   `protobuf:"varint,770,opt,name=disputed,proto3" json:"disputed,omitempty"`                                  // likewise: it met an item whose replicas differed
 	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
@@ -1109,6 +1110,13 @@ func (x *Reply) GetStamp() []byte {
 		return x.Stamp
 	}
 	return nil
+}
+
+func (x *Reply) GetTimestampUs() uint64 {
+	if x != nil {
+		return x.TimestampUs
+	}
+	return 0
 }
 
 func (x *Reply) GetDiskFull() bool {
@@ -1427,7 +1435,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
 	"\aINQUIRY\x10\x05\x12\v\n" +
-	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\x97\x06\n" +
+	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\xbb\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1443,7 +1451,8 @@ const file_request_proto_rawDesc = "" +
 	"\tpay_first\x18\xd6\x02 \x01(\bR\bpayFirst\x12'\n" +
 	"\x0fshort_of_tokens\x18\xd7\x02 \x01(\bR\rshortOfTokens\x12\x17\n" +
 	"\x06locked\x18\xd8\x02 \x01(\bR\x06locked\x12\x15\n" +
-	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\x1b\n" +
+	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\"\n" +
+	"\ftimestamp_us\x18\x8c\x01 \x01(\x04R\vtimestampUs\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x1b\n" +
 	"\bdisputed\x18\x82\x06 \x01(\bR\bdisputed\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +

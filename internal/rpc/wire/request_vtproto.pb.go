@@ -233,6 +233,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.PayFirst = m.PayFirst
 	r.ShortOfTokens = m.ShortOfTokens
 	r.Locked = m.Locked
+	r.TimestampUs = m.TimestampUs
 	r.DiskFull = m.DiskFull
 	r.Disputed = m.Disputed
 	r.Index = m.Index
@@ -743,6 +744,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.OwnNs != that.OwnNs {
+		return false
+	}
+	if this.TimestampUs != that.TimestampUs {
 		return false
 	}
 	if this.Index != that.Index {
@@ -1779,6 +1783,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.TimestampUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampUs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.OwnNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnNs))
 		i--
@@ -2347,6 +2358,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.OwnNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnNs))
+	}
+	if m.TimestampUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampUs))
 	}
 	l = len(m.Index)
 	if l > 0 {
@@ -4676,6 +4690,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OwnNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampUs", wireType)
+			}
+			m.TimestampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
