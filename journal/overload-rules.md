@@ -56,13 +56,14 @@ It lets answers take 60% longer, up to a second. It keeps to that for as long as
 - A hot key's request is refused at once unless 60% of the window is free.
 - A write in doubt, which can no longer be refused, passes the window.
 - A write that has waited until only 1.5 s are left is refused if the link is congested. Lost packets could make it end unknown.
-- Others wait, which rides out a burst. The router tells the leader which keys wait, and the leader then *ranks* the busy ones for all routers, however few requests each makes. A rank takes five bytes ([`ranks.go`](../internal/fairness/heat/ranks.go)), and a leader sends up to about 1,000 a second for a table.
+- Others wait, which rides out a burst. The router tells the leader which keys wait, and the leader then *ranks* the busy ones for all routers, however few requests each makes. A rank takes five bytes ([`ranks.go`](../internal/fairness/heat/ranks.go)), and a leader sends up to about 1,000 a second for a table. A router [rations them](routers-lock.md#a-ration-of-ranks) beyond about 22,000 a second in all.
 - They wait in three lines, which are served in order: ordinary keys, suspects (from a second quick visit, or a third within some seconds), and mildly hot keys (from about the fifth; in an [outage's wake](admission-rules.md#outages), only once they are hot). The second that has any gets a sixteenth whatever happens. A suspect's requests fall back each time that its key comes again, and join the ordinary line once it has been quiet for 1.5 s. A mildly hot key's request waits for at most 400 ms.
   In the first, tables take turns in a [fair queue](admission-rules.md#the-other-queues). In the others keys do, and those that have lately asked for the most units come last.
 - What was caught in an outage of over 2 s gets a sixteenth of a turn in the ordinary line, and is the first to be cut. It counts as having stood already only if the line is longer than 1,024.
 - Ranked keys may fill five sixths of the window, or 40% just after the link has stalled, as it does when it drops packets. Their requests under way don't count against an ordinary key's.
 - If a line has stood for 2 s, and the node is slow, its link congested or the line longer than 1,024, it is cut short, and the end of it is refused. A quiet table keeps its turn, for its ranked keys too,
   and a line may grow ten times as long while busier keys wait behind it, or for 6 s while hot keys are refused. The suspects' line is given 6 s in any case, up to 1,024 calls. The cause is `hot-key` for a mildly hot key, unless the ordinary line is being cut too, and otherwise `busy`.
+- While the ordinary line stands, a table that has half a window there, and at least four calls, is refused as it comes. If the tables with four calls or fewer in 2 s ask for a quarter more than is served, the line keeps only half a window, and other tables get no place in it ([why](thin-streams.md)).
 - A request that has been overtaken by 175 ms, by a write or a strong read, is waiting for something of its own, such as its table's tokens. It no longer counts.
   So that they can be overtaken, one table's overdue requests always leave other tables two places.
 - Requests that wait for their own partition, as for its majority, don't keep the window shut while the network is on time.
