@@ -38,6 +38,7 @@ const (
 	FiledCounts   Level = 5 // a denial stops an SDK's lower counts at any date, after a change of leaders too
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
 	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
+	Reservations  Level = 5 // a transaction's hot item is admitted before its other items are locked
 
 	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
 
@@ -62,10 +63,15 @@ var introduced = map[Level][]string{
 
 		"Minute.omitted_by_table",
 
+		// An index's announced keys, which need no gate: nothing of them is stored, and release 0.4 does without.
+		"FeedBatch.announced_ms", "FeedReceipt.preparation",
+
+		// Transactions on a hot item.
+		"Step.RESERVE", "Step.reservation", "Step.would_reserve",
 		// History.
 		"Settings.history", "PartitionState.timestamp_us", "PartitionState.history", "Command.least_us", "Command.tick", "WriteCommand.after_us",
 		"Change.records", "Change.patches", "SweepCommand.trim", "SweptItem.patches", "Request.HISTORY", "PartitionStatus.history_bytes",
-		"Step.after_us", "Commitment.commit_us", "Settlement.commit_us", "Reply.timestamp_us",
+		"Step.after_us", "Commitment.commit_us", "Settlement.commit_us", "Reply.timestamp_us", "RaftMessage.crowded", "NodeReport.crowding_tables", "Reply.history_full",
 
 		// Streams.
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
