@@ -30,6 +30,13 @@ In `TestAHotItemLocksNoPartnerThatItRefuses`, 5,000 players enter within 2 s at 
 
 The pool served 578 entries under both, in the one seed that was compared. If each player writes 2 ms after entering, the p99 falls from 39 ms to 9.7. That rest is the lock of an entry that is served, which lasts for two log entries as any transaction's does.
 
+## One conflict could get the pool locked for good
+
+A router that met a lock on the pool remembered that for 2 s, and meanwhile locked the pool itself, to take it in its turn. Others then met those locks, and did likewise.
+With syncs of 4 ms, one dead router's lock began a queue that lasted for the rest of the surge. We found this by reading, after some very slow runs on real processes. Those turned out to be something else, probably stalls of a shared disk.
+
+Now an item that is far hotter than the rest of its transaction stays the anchor for the first two attempts. In `TestAHotItemIsNotLockedForGoodAfterOneConflict`, on four seeds, the entries of the third and fourth seconds went from a p99 of 465 to 696 ms to 48 to 50. Those served went from 351 to 398 to 496 to 503, of the 500 that the ceiling allows.
+
 ## What it costs
 
 - A round trip, but no log entry, for each transaction on a hot item. On a pool that combines its writes, and refuses nothing, the median entry went from 7.4 to 7.7 ms to 8.1 to 8.3 in the simulation.

@@ -59,3 +59,36 @@ func TestAHotItemLocksNoPartnerThatItRefuses(t *testing.T) {
 		})
 	}
 }
+
+// A router dies with the pool locked, so for a second every entry meets a conflict. Half of the players come after the pool in the order of items.
+func TestAHotItemIsNotLockedForGoodAfterOneConflict(t *testing.T) {
+	playMarket(t, 16_000, func(m market) {
+		const perSecond, length = 1000, 2 * time.Second
+		w, table := m.w, m.w.control.named("players")
+		inSixteenth := func(name string, n uint64) holding {
+			for i := 0; ; i++ {
+				if h := player(name, i); hashOf(table, h.key)>>60 == n {
+					return h
+				}
+			}
+		}
+		pool, entered := inSixteenth("pool", 7), 0
+		m.pay(new(tab), w.routers[0], pool, inSixteenth("last", 15))
+		m.until(func() bool { return m.has('l') != 0 })
+		killRouter(w, 0)
+		for _, machine := range w.machines {
+			machine.syncTime = 4 * ms
+		}
+		enter := func(b *tab, r *router, _ int) {
+			entered++
+			m.pay(b, r, player("p", entered), pool)
+		}
+		m.over(length, 2*perSecond, enter)
+		w.runFor(length)
+		later := m.over(length, 2*perSecond, enter)
+		w.runFor(length + requestTimeout)
+		if t.Log(later); later.outcomes["DONE"] < 400 || later.quantile(0.99) > 100*ms {
+			t.Error("want the pool's ceiling used again, and no queue for its lock")
+		}
+	})
+}

@@ -67,7 +67,8 @@ func (t *transaction) short(p *part) bool { return t.r.now < p.table.shortUntil 
 // anchor returns the last of the parts that are hot, or of all if none is. An earlier one must stand out.
 //
 // If others lock that item, it can be waited for only in its turn, and so the last part decides.
-// One that combines its writes has the most to lose by more locks, so that is put off, and never done if it is the only hot one.
+// But that locks the item again, and all who meet that lock could follow suit for as long as the surge lasts. So it is put off
+// if the item is far hotter than the rest, or combines its writes. It is never done to one that combines and is the only hot one.
 func (t *transaction) anchor() *part {
 	last := t.parts[len(t.parts)-1]
 	anchor, hot := last, 0
@@ -86,7 +87,11 @@ func (t *transaction) anchor() *part {
 			}
 		}
 	}
-	if crowd, _ := t.crowds.find(t.r.now, keyOf(anchor)); crowd.locked && (!crowd.combines || hot > 1 && t.attempts > 2) {
+	crowd, _ := t.crowds.find(t.r.now, keyOf(anchor))
+	rival := func(p *part) bool { return p != anchor && t.heat(anchor) <= outranks*t.heat(p) }
+	switch {
+	case !crowd.locked, crowd.combines && hot == 1:
+	case t.attempts > 2, !crowd.combines && slices.ContainsFunc(t.parts, rival):
 		return last
 	}
 	return anchor
