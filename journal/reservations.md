@@ -37,6 +37,8 @@ With syncs of 4 ms, one dead router's lock began a queue that lasted for the res
 
 Now an item that is far hotter than the rest of its transaction stays the anchor for the first two attempts. In `TestAHotItemIsNotLockedForGoodAfterOneConflict`, on four seeds, the entries of the third and fourth seconds went from a p99 of 465 to 696 ms to 48 to 50. Those served went from 351 to 398 to 496 to 503, of the 500 that the ceiling allows.
 
+At first any heat counted as far above none. Trades among eight accounts then collapsed on three seeds of eight, since an account that had merely been contended was decided out of its turn. The item's leader must now have called it hot, and those seeds play as they did before.
+
 ## What it costs
 
 - A round trip, but no log entry, for each transaction on a hot item. On a pool that combines its writes, and refuses nothing, the median entry went from 7.4 to 7.7 ms to 8.1 to 8.3 in the simulation.

@@ -88,7 +88,7 @@ func (t *transaction) anchor() *part {
 		}
 	}
 	crowd, _ := t.crowds.find(t.r.now, keyOf(anchor))
-	rival := func(p *part) bool { return p != anchor && t.heat(anchor) <= outranks*t.heat(p) }
+	rival := func(p *part) bool { return p != anchor && t.heat(anchor) <= outranks*max(1, t.heat(p)) }
 	switch {
 	case !crowd.locked, crowd.combines && hot == 1:
 	case t.attempts > 2, !crowd.combines && slices.ContainsFunc(t.parts, rival):
