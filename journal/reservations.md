@@ -35,9 +35,16 @@ The pool served 578 entries under both, in the one seed that was compared. If ea
 A router that met a lock on the pool remembered that for 2 s, and meanwhile locked the pool itself, to take it in its turn. Others then met those locks, and did likewise.
 With syncs of 4 ms, one dead router's lock began a queue that lasted for the rest of the surge. We found this by reading, after some very slow runs on real processes. Those turned out to be something else, probably stalls of a shared disk.
 
-Now an item that is far hotter than the rest of its transaction stays the anchor for the first two attempts. In `TestAHotItemIsNotLockedForGoodAfterOneConflict`, on four seeds, the entries of the third and fourth seconds went from a p99 of 465 to 696 ms to 48 to 50. Those served went from 351 to 398 to 496 to 503, of the 500 that the ceiling allows.
+Now an item that has proved hot, and is the only one in its transaction that others want, stays the anchor for the first two attempts. In `TestAHotItemIsNotLockedForGoodAfterOneConflict`, on four seeds, the entries of the third and fourth seconds went from a p99 of 465 to 696 ms to 48 to 50. Those served went from 351 to 398 to 496 to 503, of the 500 that the ceiling allows.
 
-At first any heat counted as far above none. Trades among eight accounts then collapsed on three seeds of eight, since an account that had merely been contended was decided out of its turn. The item's leader must now have called it hot, and those seeds play as they did before.
+Two wider rules harmed trades among eight accounts, which must be taken in order. The second column is of eight seeds at 75 trades a second, and the third of four to six at 600.
+
+| the anchor stays if | seeds with refusals | served a second |
+|---|--:|--:|
+| never, as it was | 0 | 178 to 230 |
+| it is four times as hot as the rest | 3 | not run |
+| that, and its leader has called it hot | 0 | 59 to 126 |
+| **its leader has, and no other item is hot or contended** | 0, of six | 167 to 299 |
 
 ## What it costs
 

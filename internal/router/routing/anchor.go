@@ -68,7 +68,7 @@ func (t *transaction) short(p *part) bool { return t.r.now < p.table.shortUntil 
 //
 // If others lock that item, it can be waited for only in its turn, and so the last part decides.
 // But that locks the item again, and all who meet that lock could follow suit for as long as the surge lasts. So it is put off
-// if the item is far hotter than the rest, or combines its writes. It is never done to one that combines and is the only hot one.
+// if the item alone is hot, and more than merely contended, or if it combines its writes. It is never done to one that combines and alone is hot.
 func (t *transaction) anchor() *part {
 	last := t.parts[len(t.parts)-1]
 	anchor, hot := last, 0
@@ -88,10 +88,9 @@ func (t *transaction) anchor() *part {
 		}
 	}
 	crowd, _ := t.crowds.find(t.r.now, keyOf(anchor))
-	rival := func(p *part) bool { return p != anchor && t.heat(anchor) <= outranks*max(1, t.heat(p)) }
 	switch {
 	case !crowd.locked, crowd.combines && hot == 1:
-	case t.attempts > 2, !crowd.combines && slices.ContainsFunc(t.parts, rival):
+	case t.attempts > 2, !crowd.combines && (hot > 1 || t.heat(anchor) <= outranks):
 		return last
 	}
 	return anchor
