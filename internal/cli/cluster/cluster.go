@@ -42,6 +42,8 @@ type Config struct {
 	CPUs     []int             // if any, every member is pinned to these
 	MaxProcs map[Role]int      // GOMAXPROCS
 	Flags    map[Role][]string // added to each command line
+	// TrustsItsNetwork is for a binary from before routers had --private-network.
+	TrustsItsNetwork bool
 
 	// Customize, if set, sees each member before any command line is made, and may
 	// change its Listen, Address, Metrics, Zone, Env, CPUs and Prepare. To be able to cut links,
@@ -218,7 +220,9 @@ func (c *Cluster) commandLine(m *Member) []string {
 	case Node:
 		argv = append(argv, "--dir", m.Dir, "--zone", m.Zone)
 	case Router:
-		argv = append(argv, "--private-network") // it listens on loopback, or in a namespace of its own
+		if !c.cfg.TrustsItsNetwork {
+			argv = append(argv, "--private-network") // it listens on loopback, or in a namespace of its own
+		}
 	}
 	return flags.Override(argv, c.cfg.Flags[m.Role])
 }

@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 
 	"heatsink/internal/cli/client"
@@ -124,6 +126,10 @@ func startCluster(ctx context.Context, site Site) (*System, error) {
 		Controls: site.Controls, Nodes: site.Nodes, Routers: site.Routers, Ceiling: site.Ceiling,
 		MaxProcs: map[cluster.Role]int{cluster.Node: site.Procs, cluster.Router: site.Procs},
 		Flags:    map[cluster.Role][]string{cluster.Node: site.NodeFlag, cluster.Router: site.RouterFlag, cluster.Control: site.ControlFlag},
+	}
+	if site.Binary != "" {
+		help, err := exec.CommandContext(ctx, site.Binary, "router", "--help").Output()
+		cfg.TrustsItsNetwork = err == nil && !bytes.Contains(help, []byte("--private-network"))
 	}
 	cfg.Customize = func(m *cluster.Member) error {
 		if site.roleCPUs != nil {
