@@ -30,7 +30,7 @@ func (e *effort) total() peers.Effort {
 
 // spin sets the number of threads that spin. They give way to all of the node's real work.
 func (e *effort) spin(threads int) {
-	e.wanted.Store(int32(min(threads, runtime.GOMAXPROCS(0))))
+	e.wanted.Store(int32(threads))
 	for e.spinning.Load() < e.wanted.Load() {
 		e.spinning.Add(1)
 		go func() {

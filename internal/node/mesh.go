@@ -79,7 +79,7 @@ func (m *mesh) run() {
 			timer.Reset(m.tracker.Tick(now) - now)
 			m.late.Store(int64(m.tracker.Lateness()))
 			slow, closer = m.tracker.Slow(), m.tracker.CloserToControl(now)
-			m.effort.spin(m.tracker.Spinners(now))
+			m.effort.spin(min(m.tracker.Spinners(now), m.node.cfg.cores()))
 			if now >= sweepAt {
 				sweepAt = now + idleLimit
 				m.sweep()

@@ -34,12 +34,12 @@ func (t *kernelTimer) set(d time.Duration) {
 }
 
 // wait returns true when the timer fires, and false once it is closed.
-func (t *kernelTimer) wait() bool {
-	return t.raw.Read(func(fd uintptr) (done bool) {
-		var count uint64
-		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
-		return errno == 0
-	}) == nil
+func (t *kernelTimer) wait() bool { return t.raw.Read(readTimer) == nil }
+
+func readTimer(fd uintptr) (fired bool) {
+	var count uint64
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
+	return errno == 0
 }
 
 func (t *kernelTimer) close() { t.file.Close() }
