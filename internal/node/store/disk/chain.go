@@ -13,13 +13,16 @@ import (
 
 const links = string(store.Node) + "link"
 
+// linkBytes is more than a link adds to a batch.
+const linkBytes = 64
+
 // A chain proves that no batch is missing from the middle of a store's history.
 //
 // Pebble replays whichever logs it finds, and takes a shorter copy of a log or of its manifest
 // for the real one. So a folder that has lost a file, or has had an earlier copy laid over it,
 // opens without complaint, with the latest batches and without some before them.
 //
-// Each batch therefore writes a key of its own, its link, and deletes that of the batch before it.
+// Each batch that Pebble is given therefore writes a key of its own, its link, and deletes that of the batch before it.
 // A history that is whole, however early it ends, leaves one link. A gap leaves two, since the batch
 // that would have deleted the earlier one is gone. That holds whichever files the batches were in, and
 // finding out takes one short scan. Whether the history ends too early is for package incarnation to tell.
