@@ -189,7 +189,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_control_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Restore_Stage int32
@@ -238,7 +238,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32, 0}
+	return file_control_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type NodeChange_Action int32
@@ -293,7 +293,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -1881,6 +1881,119 @@ func (x *RoutesList) GetTables() []*TableRoutes {
 	return nil
 }
 
+// Both fields are from the last MapsPart, and empty at first.
+type MapsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Series        uint64                 `protobuf:"fixed64,2,opt,name=series,proto3" json:"series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapsRequest) Reset() {
+	*x = MapsRequest{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapsRequest) ProtoMessage() {}
+
+func (x *MapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapsRequest.ProtoReflect.Descriptor instead.
+func (*MapsRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *MapsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *MapsRequest) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+type MapsPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Maps          []byte                 `protobuf:"bytes,1,opt,name=maps,proto3" json:"maps,omitempty"`       // a RoutesList, compressed by zstd. It may begin with some tables that the last part had
+	Last          string                 `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`       // the name up to which it goes, unless it is the last part
+	Series        uint64                 `protobuf:"fixed64,3,opt,name=series,proto3" json:"series,omitempty"` // the same for all that one elected process gives out in one term
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapsPart) Reset() {
+	*x = MapsPart{}
+	mi := &file_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapsPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapsPart) ProtoMessage() {}
+
+func (x *MapsPart) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapsPart.ProtoReflect.Descriptor instead.
+func (*MapsPart) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MapsPart) GetMaps() []byte {
+	if x != nil {
+		return x.Maps
+	}
+	return nil
+}
+
+func (x *MapsPart) GetLast() string {
+	if x != nil {
+		return x.Last
+	}
+	return ""
+}
+
+func (x *MapsPart) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
 type TableRoutes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"` // absent if there is none of that name
@@ -1896,7 +2009,7 @@ type TableRoutes struct {
 
 func (x *TableRoutes) Reset() {
 	*x = TableRoutes{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2021,7 @@ func (x *TableRoutes) String() string {
 func (*TableRoutes) ProtoMessage() {}
 
 func (x *TableRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2034,7 @@ func (x *TableRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoutes.ProtoReflect.Descriptor instead.
 func (*TableRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TableRoutes) GetTable() *Table {
@@ -1971,7 +2084,7 @@ type EarlierWrites struct {
 
 func (x *EarlierWrites) Reset() {
 	*x = EarlierWrites{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2096,7 @@ func (x *EarlierWrites) String() string {
 func (*EarlierWrites) ProtoMessage() {}
 
 func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2109,7 @@ func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
 func (*EarlierWrites) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EarlierWrites) GetAllUntilMs() int64 {
@@ -2071,7 +2184,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2196,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2209,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -2115,7 +2228,7 @@ type TrustedDate struct {
 
 func (x *TrustedDate) Reset() {
 	*x = TrustedDate{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2240,7 @@ func (x *TrustedDate) String() string {
 func (*TrustedDate) ProtoMessage() {}
 
 func (x *TrustedDate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2253,7 @@ func (x *TrustedDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedDate.ProtoReflect.Descriptor instead.
 func (*TrustedDate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrustedDate) GetUnixSeconds() int64 {
@@ -2165,7 +2278,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2290,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2303,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -2265,7 +2378,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2390,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2403,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -2385,7 +2498,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2510,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2523,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TableChange) GetName() string {
@@ -2473,7 +2586,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2598,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2611,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -2532,7 +2645,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2657,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2670,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupName) GetTable() string {
@@ -2586,7 +2699,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2711,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2724,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -2653,7 +2766,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2778,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2791,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Backup) GetId() string {
@@ -2758,7 +2871,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2883,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2896,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -2838,7 +2951,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2963,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2976,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2896,7 +3009,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3021,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3034,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -2998,7 +3111,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3123,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3136,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -3106,7 +3219,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3231,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3244,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3209,7 +3322,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3334,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3347,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3267,7 +3380,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3392,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3405,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3312,7 +3425,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3437,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3450,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3388,7 +3501,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3513,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3526,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3623,7 +3736,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3748,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3761,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3780,7 +3893,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3905,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3918,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3834,7 +3947,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3959,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3972,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3901,7 +4014,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4026,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4039,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3960,7 +4073,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3972,7 +4085,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3985,7 +4098,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -4014,7 +4127,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4139,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4152,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4079,7 +4192,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4204,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4217,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4300,7 +4413,14 @@ const file_control_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05namesJ\x06\b\xd0\x05\x10\xd1\x05\">\n" +
 	"\n" +
 	"RoutesList\x120\n" +
-	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"\xb1\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\";\n" +
+	"\vMapsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
+	"\x06series\x18\x02 \x01(\x06R\x06series\"J\n" +
+	"\bMapsPart\x12\x12\n" +
+	"\x04maps\x18\x01 \x01(\fR\x04maps\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\x12\x16\n" +
+	"\x06series\x18\x03 \x01(\x06R\x06series\"\xb1\x01\n" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
@@ -4522,7 +4642,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18F \x01(\tR\x04node\x12\x10\n" +
 	"\x03via\x18G \x01(\tR\x03via\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\x8a\x11\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xc6\x11\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x129\n" +
@@ -4533,7 +4653,8 @@ const file_control_proto_rawDesc = "" +
 	"\rDescribeTable\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12D\n" +
 	"\n" +
 	"ListTables\x12\x1e.heatsink.v1.ListTablesRequest\x1a\x16.heatsink.v1.TableList\x12=\n" +
-	"\tGetRoutes\x12\x17.heatsink.v1.TableNames\x1a\x17.heatsink.v1.RoutesList\x12H\n" +
+	"\tGetRoutes\x12\x17.heatsink.v1.TableNames\x1a\x17.heatsink.v1.RoutesList\x12:\n" +
+	"\aGetMaps\x12\x18.heatsink.v1.MapsRequest\x1a\x15.heatsink.v1.MapsPart\x12H\n" +
 	"\x12DescribePartitions\x12\x16.heatsink.v1.TableName\x1a\x1a.heatsink.v1.PartitionList\x128\n" +
 	"\x05Watch\x12\x19.heatsink.v1.WatchRequest\x1a\x14.heatsink.v1.Changes\x12A\n" +
 	"\x0fCreateAccessKey\x12\x16.heatsink.v1.AccessKey\x1a\x16.heatsink.v1.AccessKey\x12@\n" +
@@ -4576,7 +4697,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4601,89 +4722,91 @@ var file_control_proto_goTypes = []any{
 	(*TableList)(nil),          // 20: heatsink.v1.TableList
 	(*TableNames)(nil),         // 21: heatsink.v1.TableNames
 	(*RoutesList)(nil),         // 22: heatsink.v1.RoutesList
-	(*TableRoutes)(nil),        // 23: heatsink.v1.TableRoutes
-	(*EarlierWrites)(nil),      // 24: heatsink.v1.EarlierWrites
-	(*PartitionList)(nil),      // 25: heatsink.v1.PartitionList
-	(*TrustedDate)(nil),        // 26: heatsink.v1.TrustedDate
-	(*WatchRequest)(nil),       // 27: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 28: heatsink.v1.Changes
-	(*TableChange)(nil),        // 29: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 30: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 31: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 32: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 33: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 34: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 35: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 36: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 37: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 38: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 39: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 40: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 41: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 42: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 43: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 44: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 45: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 46: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 47: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 48: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 49: heatsink.v1.RelayedAnswer
-	nil,                        // 50: heatsink.v1.Table.TagsEntry
-	nil,                        // 51: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 52: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 53: heatsink.v1.Index
-	(*Preparation)(nil),        // 54: heatsink.v1.Preparation
-	(*Streams)(nil),            // 55: heatsink.v1.Streams
-	(*IndexCount)(nil),         // 56: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 57: heatsink.v1.TableTraffic
-	(*StreamChange)(nil),       // 58: heatsink.v1.StreamChange
-	(*Route)(nil),              // 59: heatsink.v1.Route
-	(*DateRange)(nil),          // 60: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 61: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 62: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 63: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 64: heatsink.v1.Revocations
-	(*Process)(nil),            // 65: heatsink.v1.Process
-	(*Traffic)(nil),            // 66: heatsink.v1.Traffic
-	(*Identity)(nil),           // 67: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 68: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 69: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 70: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 71: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 72: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 73: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 74: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 75: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 76: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 77: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 78: heatsink.v1.BackupSetList
-	(*History)(nil),            // 79: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 80: heatsink.v1.UpgradeStatus
+	(*MapsRequest)(nil),        // 23: heatsink.v1.MapsRequest
+	(*MapsPart)(nil),           // 24: heatsink.v1.MapsPart
+	(*TableRoutes)(nil),        // 25: heatsink.v1.TableRoutes
+	(*EarlierWrites)(nil),      // 26: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),      // 27: heatsink.v1.PartitionList
+	(*TrustedDate)(nil),        // 28: heatsink.v1.TrustedDate
+	(*WatchRequest)(nil),       // 29: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 30: heatsink.v1.Changes
+	(*TableChange)(nil),        // 31: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 32: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 33: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 34: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 35: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 36: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 37: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 38: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 39: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 40: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 41: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 42: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 43: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 44: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 45: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 46: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 47: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 48: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 49: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 50: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 51: heatsink.v1.RelayedAnswer
+	nil,                        // 52: heatsink.v1.Table.TagsEntry
+	nil,                        // 53: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 54: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 55: heatsink.v1.Index
+	(*Preparation)(nil),        // 56: heatsink.v1.Preparation
+	(*Streams)(nil),            // 57: heatsink.v1.Streams
+	(*IndexCount)(nil),         // 58: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 59: heatsink.v1.TableTraffic
+	(*StreamChange)(nil),       // 60: heatsink.v1.StreamChange
+	(*Route)(nil),              // 61: heatsink.v1.Route
+	(*DateRange)(nil),          // 62: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 63: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 64: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 65: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 66: heatsink.v1.Revocations
+	(*Process)(nil),            // 67: heatsink.v1.Process
+	(*Traffic)(nil),            // 68: heatsink.v1.Traffic
+	(*Identity)(nil),           // 69: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 70: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 71: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 72: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 73: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 74: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 75: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 76: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 77: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 78: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 79: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 80: heatsink.v1.BackupSetList
+	(*History)(nil),            // 81: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 82: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	52,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	50,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	53,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	52,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	55,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	54,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
-	55,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
+	56,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	57,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
 	0,   // 8: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	56,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	37,  // 10: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	58,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	39,  // 10: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 11: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 12: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	57,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	53,  // 14: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	59,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	55,  // 14: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 15: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 16: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 17: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 18: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 19: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	52,  // 20: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 21: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	53,  // 22: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	54,  // 20: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 21: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 22: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 23: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 24: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 25: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
@@ -4691,114 +4814,116 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	16,  // 29: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	51,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	53,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 31: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 32: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	54,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	56,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 34: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	58,  // 35: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
+	60,  // 35: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
 	7,   // 36: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	23,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	25,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	7,   // 38: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	59,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	24,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	60,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	60,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	61,  // 43: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	29,  // 44: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	41,  // 45: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	61,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	26,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	62,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	62,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	63,  // 43: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	31,  // 44: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	43,  // 45: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	2,   // 46: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	7,   // 47: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	62,  // 48: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	33,  // 49: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	31,  // 50: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	64,  // 48: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	35,  // 49: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	33,  // 50: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	16,  // 51: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
 	6,   // 52: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	63,  // 53: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	65,  // 53: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
 	8,   // 54: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
 	3,   // 55: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	31,  // 56: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	33,  // 57: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	39,  // 58: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	38,  // 59: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	64,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	43,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	33,  // 56: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 57: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	41,  // 58: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	40,  // 59: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	66,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	45,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
 	10,  // 62: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	65,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	66,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	67,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	68,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
 	15,  // 65: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	67,  // 66: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	69,  // 66: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
 	4,   // 67: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	68,  // 68: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	69,  // 69: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	67,  // 70: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	70,  // 68: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	71,  // 69: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	69,  // 70: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
 	7,   // 71: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
 	18,  // 72: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
 	17,  // 73: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
 	17,  // 74: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
 	19,  // 75: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
 	21,  // 76: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17,  // 77: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	27,  // 78: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	38,  // 79: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	70,  // 80: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	40,  // 81: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	30,  // 82: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	31,  // 83: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	34,  // 84: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	32,  // 85: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	36,  // 86: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	71,  // 87: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	71,  // 88: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	71,  // 89: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	71,  // 90: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	70,  // 91: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	72,  // 92: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	73,  // 93: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	44,  // 94: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	45,  // 95: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	46,  // 96: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	26,  // 97: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 98: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	46,  // 99: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	47,  // 100: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	48,  // 101: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	74,  // 102: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	75,  // 103: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	70,  // 104: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 105: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 106: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 107: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 108: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 109: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 110: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25,  // 111: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	28,  // 112: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	38,  // 113: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	41,  // 114: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	70,  // 115: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	33,  // 116: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	33,  // 117: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	35,  // 118: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	33,  // 119: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 120: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	76,  // 121: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	77,  // 122: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	78,  // 123: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	76,  // 124: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	42,  // 125: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	79,  // 126: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	80,  // 127: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	43,  // 128: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	70,  // 129: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	70,  // 130: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	70,  // 131: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 132: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	70,  // 133: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	70,  // 134: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	49,  // 135: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	102, // [102:136] is the sub-list for method output_type
-	68,  // [68:102] is the sub-list for method input_type
+	23,  // 77: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 78: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 79: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	40,  // 80: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	72,  // 81: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	42,  // 82: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 83: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 84: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 85: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 86: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	38,  // 87: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	73,  // 88: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 89: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 90: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 91: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	72,  // 92: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	74,  // 93: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	75,  // 94: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	46,  // 95: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	47,  // 96: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	48,  // 97: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 98: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 99: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	48,  // 100: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	49,  // 101: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	50,  // 102: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	76,  // 103: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	77,  // 104: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	72,  // 105: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 106: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 107: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 108: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 109: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 110: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 111: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 112: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 113: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 114: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	40,  // 115: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	43,  // 116: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	72,  // 117: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 118: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 119: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 120: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 121: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 122: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	78,  // 123: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	79,  // 124: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	80,  // 125: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	78,  // 126: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	44,  // 127: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	81,  // 128: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	82,  // 129: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	45,  // 130: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	72,  // 131: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	72,  // 132: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	72,  // 133: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 134: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	72,  // 135: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	72,  // 136: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	51,  // 137: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	103, // [103:138] is the sub-list for method output_type
+	68,  // [68:103] is the sub-list for method input_type
 	68,  // [68:68] is the sub-list for extension type_name
 	68,  // [68:68] is the sub-list for extension extendee
 	0,   // [0:68] is the sub-list for field type_name
@@ -4825,7 +4950,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -207,6 +207,7 @@ type RequestBatch struct {
 	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                  // the latest ReplyBatch.stamp_ns
 	ClientsWait   bool                   `protobuf:"varint,280,opt,name=clients_wait,json=clientsWait,proto3" json:"clients_wait,omitempty"` // since it heard that stamp, the router has seen that the clients of these writes still wait
 	Losing        bool                   `protobuf:"varint,281,opt,name=losing,proto3" json:"losing,omitempty"`                              // this link is strained, and the router has lately lost a packet
+	RanksEach     float32                `protobuf:"fixed32,111,opt,name=ranks_each,json=ranksEach,proto3" json:"ranks_each,omitempty"`      // that the node may send for each of these requests and notices; zero for no limit. See heat.Ration
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +317,13 @@ func (x *RequestBatch) GetLosing() bool {
 		return x.Losing
 	}
 	return false
+}
+
+func (x *RequestBatch) GetRanksEach() float32 {
+	if x != nil {
+		return x.RanksEach
+	}
+	return 0
 }
 
 // A Notice tells of a request that waits at the router because its node is overloaded. It gets no reply.
@@ -963,6 +971,7 @@ type Reply struct {
 	Stamp         []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // for a step that reads. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
 	TimestampUs   uint64                 `protobuf:"varint,140,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"`         // for a PREPARE: no earlier than its lock. For a DECIDE that has left a commitment: the commit time
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                   // is why it was refused as BUSY
+	HistoryFull   bool                   `protobuf:"varint,141,opt,name=history_full,json=historyFull,proto3" json:"history_full,omitempty"`         // with disk_full: only for its table, whose history is filling them
 	Disputed      bool                   `protobuf:"varint,770,opt,name=disputed,proto3" json:"disputed,omitempty"`                                  // likewise: it met an item whose replicas differed
 	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
 	TagWouldHelp  bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"`    // the ceiling refused it, and its table doesn't share such reads, or combine such writes
@@ -1114,6 +1123,13 @@ func (x *Reply) GetTimestampUs() uint64 {
 func (x *Reply) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Reply) GetHistoryFull() bool {
+	if x != nil {
+		return x.HistoryFull
 	}
 	return false
 }
@@ -1324,7 +1340,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\xe9\x02\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\x88\x03\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
@@ -1337,7 +1353,9 @@ const file_request_proto_rawDesc = "" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
 	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\x12\"\n" +
 	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\x12\x17\n" +
-	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\"\x9d\x01\n" +
+	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\x12\x1d\n" +
+	"\n" +
+	"ranks_each\x18o \x01(\x02R\tranksEach\"\x9d\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
@@ -1425,7 +1443,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
 	"\aINQUIRY\x10\x05\x12\v\n" +
-	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\xbb\x06\n" +
+	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\xdf\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1443,7 +1461,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06locked\x18\xd8\x02 \x01(\bR\x06locked\x12\x15\n" +
 	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\"\n" +
 	"\ftimestamp_us\x18\x8c\x01 \x01(\x04R\vtimestampUs\x12\x1b\n" +
-	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x1b\n" +
+	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\"\n" +
+	"\fhistory_full\x18\x8d\x01 \x01(\bR\vhistoryFull\x12\x1b\n" +
 	"\bdisputed\x18\x82\x06 \x01(\bR\bdisputed\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
 	"\x0etag_would_help\x18\x8e\x02 \x01(\bR\ftagWouldHelp\x12\x14\n" +

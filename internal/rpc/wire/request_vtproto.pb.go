@@ -35,6 +35,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.EchoNs = m.EchoNs
 	r.ClientsWait = m.ClientsWait
 	r.Losing = m.Losing
+	r.RanksEach = m.RanksEach
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -234,6 +235,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Locked = m.Locked
 	r.TimestampUs = m.TimestampUs
 	r.DiskFull = m.DiskFull
+	r.HistoryFull = m.HistoryFull
 	r.Disputed = m.Disputed
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
@@ -364,6 +366,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		return false
 	}
 	if this.SentNs != that.SentNs {
+		return false
+	}
+	if this.RanksEach != that.RanksEach {
 		return false
 	}
 	if this.Level != that.Level {
@@ -745,6 +750,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.TimestampUs != that.TimestampUs {
 		return false
 	}
+	if this.HistoryFull != that.HistoryFull {
+		return false
+	}
 	if this.Index != that.Index {
 		return false
 	}
@@ -908,6 +916,14 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RanksEach != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.RanksEach))))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xfd
 	}
 	if m.SentNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentNs))
@@ -1771,6 +1787,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.HistoryFull {
+		i--
+		if m.HistoryFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.TimestampUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampUs))
 		i--
@@ -2029,6 +2057,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	}
 	if m.SentNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentNs))
+	}
+	if m.RanksEach != 0 {
+		n += 6
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
@@ -2347,6 +2378,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.TimestampUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampUs))
 	}
+	if m.HistoryFull {
+		n += 3
+	}
 	l = len(m.Index)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2621,6 +2655,17 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 111:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanksEach", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.RanksEach = float32(math.Float32frombits(v))
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
@@ -4687,6 +4732,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HistoryFull = bool(v != 0)
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
