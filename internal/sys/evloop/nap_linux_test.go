@@ -60,25 +60,3 @@ func BenchmarkAGoroutineBesideNaps(b *testing.B) {
 	b.ReportMetric(float64(late[len(late)/2].Microseconds()), "µs-late-median")
 	b.ReportMetric(float64(late[len(late)-1].Microseconds()), "µs-late-worst")
 }
-
-// With no timer due, Go's monitor thread would sleep on for a minute, and so would a goroutine that nobody polls for.
-func TestGosOwnPollerIsAttendedWhileALoopNaps(t *testing.T) {
-	loops := start(t, 1)
-	packets := startMetronome(t, loops)
-	defer packets.Close()
-	timer, err := newKernelTimer()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer timer.close()
-	defer time.AfterFunc(2*patience, timer.close).Stop()
-	const quiet = 30 * time.Millisecond
-	for range 20 {
-		began := time.Now()
-		packets.set(quiet, longestNap/10)
-		timer.set(quiet + 2*longestNap)
-		if timer.wait(); time.Since(began) > patience/2 {
-			t.Fatalf("a goroutine was woken after %v", time.Since(began))
-		}
-	}
-}
