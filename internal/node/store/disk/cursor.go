@@ -112,7 +112,7 @@ func (c *cursor) value() []byte {
 	if c.found != nil {
 		return c.found.value
 	}
-	return c.engine.valueAt(c.tree)
+	return reader{engine: c.engine}.value(c.tree)
 }
 
 func (c *cursor) close() { c.engine.check(c.tree.Close()) }

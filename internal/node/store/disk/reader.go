@@ -70,7 +70,7 @@ func (r reader) seek(key []byte, onlyFiles bool) (value []byte, ok bool) {
 	it, err := r.tree().NewIter(&pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: onlyFiles})
 	r.engine.check(err)
 	if ok = it.SeekPrefixGE(key); ok {
-		value = bytes.Clone(r.engine.valueAt(it))
+		value = bytes.Clone(r.value(it))
 	}
 	r.engine.check(it.Close())
 	return value, ok
@@ -114,8 +114,8 @@ func (r reader) open(span store.Span, reverse bool) *cursor {
 	return c
 }
 
-func (e *Engine) valueAt(it *pebble.Iterator) []byte {
+func (r reader) value(it *pebble.Iterator) []byte {
 	value, err := it.ValueAndErr()
-	e.check(err)
+	r.engine.check(err)
 	return value
 }
