@@ -209,16 +209,16 @@ func (r *Rig) deal(ctx context.Context, deck []string, duration time.Duration) e
 
 // tournament makes four tables and the crowds that use them. On one the ceilings are the limit, so it splits.
 // The next is asked for twice its budget, so it borrows. The third shares the reads of a key that would pass its ceiling.
-// The last also combines that key's writes, and its clients query it and retry ten times.
+// The last also combines that key's writes, and its clients query it and retry ten times. The first and the last have streams.
 func (r *Rig) tournament(ctx context.Context) ([]workload.Crowd, error) {
 	c := r.ceiling
 	matches, lobby, stands := fmt.Sprint("matches-", r.seed), fmt.Sprint("lobby-", r.seed), fmt.Sprint("stands-", r.seed)
 	cups := fmt.Sprint("cups-", r.seed)
 	err := errors.Join(
-		r.AddTable(ctx, client.Table{Name: matches, ReadBudget: 3 * c, WriteBudget: 3 * c}),
+		r.AddTable(ctx, client.Table{Name: matches, ReadBudget: 3 * c, WriteBudget: 3 * c, Stream: true, StreamShards: 2}),
 		r.AddTable(ctx, client.Table{Name: lobby, ReadBudget: c * 2 / 5, WriteBudget: c * 2 / 5, Partitions: 6}),
 		r.AddTable(ctx, client.Table{Name: stands, ReadBudget: 2 * c, WriteBudget: c / 2, ShareReads: true}),
-		r.AddTable(ctx, client.Table{Name: cups, ReadBudget: c, WriteBudget: c, ShareReads: true, CombineWrites: true}),
+		r.AddTable(ctx, client.Table{Name: cups, ReadBudget: c, WriteBudget: c, ShareReads: true, CombineWrites: true, Stream: true}),
 	)
 	rate := func(ceilings float64) float64 { return ceilings * float64(c) }
 	return []workload.Crowd{
