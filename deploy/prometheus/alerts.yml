@@ -88,6 +88,22 @@ groups:
           summary: "A backup or restore keeps failing."
           runbook: docs/runbooks/alerts.md#heatsinkbackupheldup
 
+      - alert: HeatsinkStreamFillsDisks
+        expr: max by (table) (max_over_time(heatsink_stream_crowded_nodes[2m])) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "A table's stream is filling disks, so its writes may soon be refused."
+          runbook: docs/runbooks/alerts.md#heatsinkstreamfillsdisks
+
+      - alert: HeatsinkStreamReadsBehind
+        expr: max by (table) (max_over_time(heatsink_stream_behind_seconds[2m]) / heatsink_stream_retention_seconds) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A stream's consumer is behind by over half of its retention."
+          runbook: docs/runbooks/alerts.md#heatsinkstreamreadsbehind
+
       - alert: HeatsinkBackupOverdue
         expr: sum_over_time(max(heatsink_control_backup_overdue)[15m:1m]) >= 10
         labels: {severity: ticket}

@@ -381,3 +381,41 @@ tests:
     input_series:
       - {series: 'heatsink_control_backup_overdue{instance="a"}', values: 0x38 1 1}
     alert_rule_test: [{alertname: HeatsinkBackupOverdue, eval_time: 40m}]
+
+  - name: HeatsinkStreamFillsDisks fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_stream_crowded_nodes{instance="a", table="t"}', values: 0x30 2x10}
+    alert_rule_test:
+      - alertname: HeatsinkStreamFillsDisks
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page, table: t}
+            exp_annotations:
+              summary: "A table's stream is filling disks, so its writes may soon be refused."
+              runbook: docs/runbooks/alerts.md#heatsinkstreamfillsdisks
+  - name: but not once room has been freed
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_stream_crowded_nodes{instance="a", table="t"}', values: 2x30 0x10}
+    alert_rule_test: [{alertname: HeatsinkStreamFillsDisks, eval_time: 40m}]
+
+  - name: HeatsinkStreamReadsBehind fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_stream_behind_seconds{instance="a", table="t"}', values: 50000x40}
+      - {series: 'heatsink_stream_retention_seconds{instance="a", table="t"}', values: 86400x40}
+    alert_rule_test:
+      - alertname: HeatsinkStreamReadsBehind
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, table: t}
+            exp_annotations:
+              summary: "A stream's consumer is behind by over half of its retention."
+              runbook: docs/runbooks/alerts.md#heatsinkstreamreadsbehind
+  - name: but not for a new consumer that catches up
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_stream_behind_seconds{instance="a", table="t"}', values: _x30 86000-8000x10}
+      - {series: 'heatsink_stream_retention_seconds{instance="a", table="t"}', values: 86400x40}
+    alert_rule_test: [{alertname: HeatsinkStreamReadsBehind, eval_time: 40m}]

@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/router/inspect"
 )
 
 // TestStreamsThroughTheSDKForGo writes through one router, and reads through both in turn.
@@ -36,6 +37,7 @@ func TestStreamsThroughTheSDKForGo(t *testing.T) {
 		{"lists", consumer.listsStreams},
 		{"errors", consumer.isToldWhatIsWrong},
 		{"rights", consumer.readsOnlyWhatItsKeyMay},
+		{"status", consumer.showsInTheStatus},
 		{"control down", func(c consumer) { c.readsWithoutControl(running) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -374,6 +376,22 @@ func (c consumer) readsOnlyWhatItsKeyMay() {
 	c.equal(limited.listed(nil), []string{*ours})
 	limited.expect(limited.oldest(ours))
 	c.equal(limited.readError(*c.oldest(theirs)), "AccessDeniedException")
+}
+
+func (c consumer) showsInTheStatus() {
+	table, arn := c.createStreamed("watched", "NEW_IMAGE", "heatsink:stream-hours", "6")
+	c.put(table, purse("ann", 1))
+	c.put(table, purse("ann", 2))
+	stuck := c.oldest(arn)
+	c.await("the status shows a consumer that is stuck at the first record", func() bool {
+		_, err := c.streams().GetRecords(c.ctx, &dynamodbstreams.GetRecordsInput{ShardIterator: stuck, Limit: new(int32(1))})
+		Check(c.t, err)
+		var status inspect.Cluster
+		Check(c.t, c.operator.Call(c.ctx, inspect.DescribeCluster, struct{}{}, &status))
+		return slices.ContainsFunc(status.Streams, func(s inspect.Stream) bool {
+			return s.TableName == *table && s.Bytes > 0 && s.KeepHours == 6 && s.BehindSeconds != nil && *s.BehindSeconds > 0.5
+		})
+	})
 }
 
 func (c consumer) readsWithoutControl(running *cluster.Cluster) {

@@ -29,6 +29,9 @@ resource "aws_dynamodb_table" "matches" {
   write_capacity = var.event ? 200 : 50
   tags           = { "heatsink:share-reads" = var.event ? "on" : "off" }
 
+  stream_enabled   = true
+  stream_view_type = var.event ? "NEW_AND_OLD_IMAGES" : "KEYS_ONLY"
+
   attribute {
     name = "cup"
     type = "S"

@@ -54,6 +54,12 @@ var (
 		"Requests for items, of the tables that have lately been busiest or worst off.", []string{"table", "outcome"}, nil)
 	indexLag = prometheus.NewDesc("heatsink_index_lag_seconds",
 		"Age of the oldest change that waits, for the twenty global indexes that are furthest behind, if by a second or more.", []string{"table", "index"}, nil)
+	streamBytes = prometheus.NewDesc("heatsink_stream_bytes",
+		"Size of one replica of a table's stream records, for the ten largest streams and the ten that are read furthest behind.", []string{"table"}, nil)
+	streamBehind = prometheus.NewDesc("heatsink_stream_behind_seconds",
+		"How far behind the slowest consumer is that has lately read, for those streams.", []string{"table"}, nil)
+	streamCrowding  = prometheus.NewDesc("heatsink_stream_crowded_nodes", "Nodes whose disks a stream is filling, for those streams.", []string{"table"}, nil)
+	streamRetention = prometheus.NewDesc("heatsink_stream_retention_seconds", "How long those streams keep their records.", []string{"table"}, nil)
 	tableLeaderless = prometheus.NewDesc("heatsink_table_leaderless_partitions",
 		"Partitions with no known leader, of those tables.", []string{"table"}, nil)
 )
@@ -84,6 +90,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 		}
 	})
 	collectTables(out, tables)
+	collectStreams(out, c.Streams)
 	for _, lag := range c.Lagging {
 		table, index := wire.SplitName(lag.Name)
 		out <- prometheus.MustNewConstMetric(indexLag, prometheus.GaugeValue, float64(lag.BehindMs)/1000, table, index)
@@ -130,6 +137,17 @@ func collectTables(out chan<- prometheus.Metric, tables []traffic.Table) {
 		out <- prometheus.MustNewConstMetric(tableLeaderless, prometheus.GaugeValue, float64(t.Leaderless), t.Name)
 		for i, n := range t.Outcomes {
 			out <- prometheus.MustNewConstMetric(tableRequests, prometheus.CounterValue, n, t.Name, outcomeLabels[i])
+		}
+	}
+}
+
+func collectStreams(out chan<- prometheus.Metric, streams []*wire.StreamStatus) {
+	for _, s := range streams {
+		out <- prometheus.MustNewConstMetric(streamBytes, prometheus.GaugeValue, float64(s.Bytes), s.Table)
+		out <- prometheus.MustNewConstMetric(streamRetention, prometheus.GaugeValue, float64(s.KeepS), s.Table)
+		out <- prometheus.MustNewConstMetric(streamCrowding, prometheus.GaugeValue, float64(s.CrowdedNodes), s.Table)
+		if s.BehindMs != nil {
+			out <- prometheus.MustNewConstMetric(streamBehind, prometheus.GaugeValue, float64(*s.BehindMs)/1000, s.Table)
 		}
 	}
 }

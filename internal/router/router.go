@@ -95,7 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 	reporting.Go(func() {
 		client.Reporter{
 			Role: wire.Process_ROUTER, Address: address, Ready: ready, Level: keeper, Traffic: recent.take,
-			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks, Cursor: backend.applied.Load,
+			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks, Cursor: backend.applied.Load, StreamLags: door.TakeStreamLags,
 		}.Run(behind, control)
 	})
 	defer func() { stop(); reporting.Wait() }()

@@ -90,6 +90,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	for _, lag := range s.Lagging {
 		p.line("Behind:      %s is %s", wire.HiddenName(lag.TableName, lag.IndexName), lag.Summary)
 	}
+	for _, stream := range s.Streams {
+		p.line("Stream:      %s", describeStream(stream))
+	}
 	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second", s.Traffic.Served, s.Traffic.Refused, s.Traffic.Unavailable)
 	p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
 	if cells := cellsOf(s.Nodes); len(cells) > 1 {
@@ -126,6 +129,18 @@ func showSummary(p *page, s inspect.Cluster) {
 			p.line("Waiting:     %s: %s", process.Address, process.Waiting)
 		}
 	}
+}
+
+func describeStream(s inspect.Stream) string {
+	reads := "is not being read"
+	if s.BehindSeconds != nil {
+		reads = fmt.Sprintf("its reads are %v behind", time.Duration(*s.BehindSeconds)*time.Second)
+	}
+	described := fmt.Sprintf("%s keeps %s of records for %g h, and %s", s.TableName, text(size(s.Bytes)), s.KeepHours, reads)
+	if s.CrowdedNodes > 0 {
+		described += fmt.Sprintf("; it is filling the disks of %d nodes: lower its tag %s, or add nodes", s.CrowdedNodes, wire.StreamHoursTag)
+	}
+	return described
 }
 
 // showTraffic lists the tables that hurt, the worst first, and the hottest keys.

@@ -25,10 +25,11 @@ type Reporter struct {
 	Address    string
 	Ready      func() error
 	Level      *LevelKeeper
-	Traffic    func() *wire.Traffic // since it was last called; nil for control
-	OutOfReach func() []string      // the nodes that a router can't use; nil for control
-	BadLinks   func() []string      // those of them that are only behind a bad link; nil if OutOfReach is
-	Cursor     func() uint64        // of the last changes that a router has acted on; nil for control
+	Traffic    func() *wire.Traffic     // since it was last called; nil for control
+	OutOfReach func() []string          // the nodes that a router can't use; nil for control
+	BadLinks   func() []string          // those of them that are only behind a bad link; nil if OutOfReach is
+	StreamLags func() map[string]uint64 // since it was last called; nil for control
+	Cursor     func() uint64            // of the last changes that a router has acted on; nil for control
 }
 
 // Run reports until ctx ends. A router then says that it has stopped on purpose.
@@ -54,6 +55,9 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	}
 	if r.OutOfReach != nil {
 		report.OutOfReach, report.BadLinks = r.OutOfReach(), r.BadLinks()
+	}
+	if r.StreamLags != nil {
+		report.StreamLagsMs = r.StreamLags()
 	}
 	if r.Cursor != nil {
 		report.Cursor = r.Cursor()

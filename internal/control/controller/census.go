@@ -24,6 +24,8 @@ type Census struct {
 
 	uncompared, disputed uint32 // partitions
 	disputedTables       []string
+
+	streams []*wire.StreamStatus
 }
 
 // NewCensus begins one, of the tables that there are now.
@@ -56,6 +58,9 @@ func (c *Census) add(now time.Duration, t *table) {
 			c.disputed, c.disputedTables = c.disputed+1, append(c.disputedTables, t.Table.Name)
 		}
 	}
+	if t.Table.Streams.Latest() != nil {
+		c.streams = append(c.streams, t.streamStatus(c.controller.processes.lags))
+	}
 	h := c.controller.health(now, t)
 	c.health.all += h.all
 	c.health.unhealthy += h.unhealthy
@@ -79,6 +84,10 @@ func (c *Census) Status(now time.Duration) *wire.ClusterStatus {
 	status.UncomparedPartitions, status.DisputedPartitions = c.uncompared, c.disputed
 	disputed := slices.Compact(slices.Sorted(slices.Values(c.disputedTables)))
 	status.DisputedTables = disputed[:min(len(disputed), statusTop)]
+	for _, stream := range c.streams {
+		status.StreamBytes += stream.Bytes
+	}
+	status.Streams = notableStreams(c.streams, crowdedNodes(now, s.nodes, s.tables))
 	sum := s.processes.rates(now)
 	for name, partitions := range c.down {
 		sum.Leaderless(name, partitions)

@@ -102,7 +102,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.allowances = &allowances{fullAt: map[string]time.Duration{}, out: s.out}
 	s.history = newHistory(s.out)
-	s.processes = &processSet{byAddress: map[string]*process{}, history: s.history, out: s.out}
+	s.processes = &processSet{byAddress: map[string]*process{}, lags: streamLags{}, history: s.history, out: s.out}
 	for _, address := range cfg.Controls {
 		s.processes.byAddress[address] = &process{Process: &wire.Process{Role: wire.Process_CONTROL, Address: address}}
 	}

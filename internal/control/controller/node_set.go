@@ -38,6 +38,7 @@ type node struct {
 	diskFull    bool
 	fullSince   time.Duration // while it is
 	waiting     string        // what one of its replicas waits for
+	crowdedBy   []uint64      // the tables whose streams are filling its disk
 	refillsDue  time.Duration // by when they should have begun, if its store has changed
 	returnedAt  time.Duration // of its first full report after a restart or a silence, which lists all that it leads
 	version     string
@@ -215,6 +216,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	ns.noteSpeed(n, report.Slow)
 	n.synced = n.synced && n.up(now)
 	n.heard, n.unreachable, n.stopping, n.diskFull = now, false, report.Stopping, report.DiskFull
+	n.crowdedBy = report.CrowdingTables
 	n.version, n.levels = report.Version, report.Levels
 	if report.Full && !n.synced {
 		n.returnedAt = now

@@ -34,6 +34,7 @@ type processSet struct {
 	byAddress map[string]*process
 	sum       *traffic.Sum
 	summedAt  time.Duration
+	lags      streamLags
 
 	history *history
 	out     *outbox
@@ -41,6 +42,7 @@ type processSet struct {
 
 func (ps *processSet) heard(now time.Duration, report *wire.MemberReport) {
 	address := report.Member.Address
+	ps.lags.hear(now, report.StreamLagsMs)
 	if report.Stopping {
 		ps.forget(address)
 		return
@@ -67,6 +69,7 @@ func (ps *processSet) forget(address string) {
 
 // review notices those that have fallen silent. It forgets no router while a node with replicas is down too: they may be cut off together, which a salvage must know.
 func (ps *processSet) review(now time.Duration, nodes *nodeSet) {
+	ps.lags.review(now)
 	for address, p := range ps.byAddress {
 		if silent := now - p.heard; silent >= forgetAfter && !nodes.anyDown(now) {
 			ps.forget(address)

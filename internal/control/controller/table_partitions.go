@@ -40,6 +40,7 @@ type partition struct {
 type figures struct {
 	healthy, wantsCredit    bool
 	bytes, items            int64
+	historyBytes            int64
 	load                    float32
 	indexes                 []*wire.IndexCount // never changed in place
 	feeds                   []*wire.FeedStatus
@@ -110,7 +111,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		p.deleted, t.doomed = p.deleted || status.Deleted, t.doomed || status.Deleted
 		p.leaderHeard = p.leaderHeard || status.Leading && !status.CatchingUp && status.Route.Term == p.route.Term
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
-			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load, status.Indexes, status.Feeds, status.Uncompared, status.Disputed}
+			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.HistoryBytes, status.Load, status.Indexes, status.Feeds, status.Uncompared, status.Disputed}
 			p.history.Note(now, m.window, float64(p.load))
 			seen.wantsCredit = seen.wantsCredit || p.wantsCredit
 		}
@@ -173,7 +174,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	p.deleted = p.deleted && next.deleted
 	p.listed, p.leaderHeard = p.listed && next.listed, p.leaderHeard && next.leaderHeard
 	p.uncompared, p.hasDisputes = p.uncompared || next.uncompared, p.hasDisputes || next.hasDisputes
-	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
+	p.bytes, p.items, p.historyBytes = p.bytes+next.bytes, p.items+next.items, p.historyBytes+next.historyBytes
 	p.indexes = wire.AddCounts(wire.AddCounts(nil, p.indexes), next.indexes)
 	p.feeds = nil // the next may not have been backfilled
 	p.history.Join(now, m.window, next.history)

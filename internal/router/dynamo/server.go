@@ -123,6 +123,7 @@ type Server struct {
 
 	unfinished  unfinishedPages
 	sharedPages sharedPages
+	lags        streamLags
 
 	certificate *reload.Value[tls.Certificate] // nil without TLS
 	private     bool                           // nobody can capture a request on its way here

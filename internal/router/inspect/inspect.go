@@ -73,6 +73,9 @@ type Cluster struct {
 
 	Lagging []Lag // the twenty global indexes that are furthest behind, if by a second or more, or are being backfilled
 
+	Streams     []Stream // the ten largest, and ten more that are read furthest behind
+	StreamBytes int64    // of all
+
 	Announcements []Announcement // the twenty that begin first
 }
 
@@ -112,6 +115,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 	}
 	cluster.UncomparedPartitions, cluster.DisputedPartitions, cluster.DisputedTables = s.UncomparedPartitions, s.DisputedPartitions, append([]string{}, s.DisputedTables...)
 	cluster.Announcements, cluster.Lagging = []Announcement{}, []Lag{}
+	cluster.Streams, cluster.StreamBytes = showStreams(s.Streams), s.StreamBytes
 	for _, lag := range s.Lagging {
 		cluster.Lagging = append(cluster.Lagging, showLag(lag))
 	}

@@ -386,6 +386,83 @@ func (x *StreamChange) GetView() Stream_View {
 	return Stream_KEYS_ONLY
 }
 
+// A StreamStatus is what an operator is shown of one table's streams.
+type StreamStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // of their records, on one replica of each partition
+	KeepS         uint32                 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
+	BehindMs      *uint64                `protobuf:"varint,4,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`       // of the consumer that is furthest behind; absent if none has lately read
+	CrowdedNodes  uint32                 `protobuf:"varint,5,opt,name=crowded_nodes,json=crowdedNodes,proto3" json:"crowded_nodes,omitempty"` // whose disks they are filling
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamStatus) Reset() {
+	*x = StreamStatus{}
+	mi := &file_stream_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamStatus) ProtoMessage() {}
+
+func (x *StreamStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_stream_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
+func (*StreamStatus) Descriptor() ([]byte, []int) {
+	return file_stream_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StreamStatus) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *StreamStatus) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetKeepS() uint32 {
+	if x != nil {
+		return x.KeepS
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetBehindMs() uint64 {
+	if x != nil && x.BehindMs != nil {
+		return *x.BehindMs
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetCrowdedNodes() uint32 {
+	if x != nil {
+		return x.CrowdedNodes
+	}
+	return 0
+}
+
 var File_stream_proto protoreflect.FileDescriptor
 
 const file_stream_proto_rawDesc = "" +
@@ -419,7 +496,15 @@ const file_stream_proto_rawDesc = "" +
 	"\x0eended_stamp_ms\x18\x05 \x01(\x03R\fendedStampMs\"T\n" +
 	"\fStreamChange\x12\x16\n" +
 	"\x06enable\x18\x01 \x01(\bR\x06enable\x12,\n" +
-	"\x04view\x18\x02 \x01(\x0e2\x18.heatsink.v1.Stream.ViewR\x04viewB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x04view\x18\x02 \x01(\x0e2\x18.heatsink.v1.Stream.ViewR\x04view\"\xa6\x01\n" +
+	"\fStreamStatus\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x15\n" +
+	"\x06keep_s\x18\x03 \x01(\rR\x05keepS\x12 \n" +
+	"\tbehind_ms\x18\x04 \x01(\x04H\x00R\bbehindMs\x88\x01\x01\x12#\n" +
+	"\rcrowded_nodes\x18\x05 \x01(\rR\fcrowdedNodesB\f\n" +
+	"\n" +
+	"_behind_msB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_stream_proto_rawDescOnce sync.Once
@@ -434,7 +519,7 @@ func file_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_stream_proto_goTypes = []any{
 	(Stream_View)(0),     // 0: heatsink.v1.Stream.View
 	(Stream_Status)(0),   // 1: heatsink.v1.Stream.Status
@@ -442,6 +527,7 @@ var file_stream_proto_goTypes = []any{
 	(*Stream)(nil),       // 3: heatsink.v1.Stream
 	(*Era)(nil),          // 4: heatsink.v1.Era
 	(*StreamChange)(nil), // 5: heatsink.v1.StreamChange
+	(*StreamStatus)(nil), // 6: heatsink.v1.StreamStatus
 }
 var file_stream_proto_depIdxs = []int32{
 	3, // 0: heatsink.v1.Streams.all:type_name -> heatsink.v1.Stream
@@ -461,13 +547,14 @@ func file_stream_proto_init() {
 	if File_stream_proto != nil {
 		return
 	}
+	file_stream_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stream_proto_rawDesc), len(file_stream_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

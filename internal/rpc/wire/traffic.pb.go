@@ -325,9 +325,10 @@ type MemberReport struct {
 	Stopping      bool                   `protobuf:"varint,2,opt,name=stopping,proto3" json:"stopping,omitempty"`           // a router that says so is forgotten
 	SpanMs        int64                  `protobuf:"varint,3,opt,name=span_ms,json=spanMs,proto3" json:"span_ms,omitempty"` // that the traffic was counted over
 	Traffic       *Traffic               `protobuf:"bytes,4,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	OutOfReach    []string               `protobuf:"bytes,20,rep,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"` // the nodes that a router has had relieved of leaders, and still can't use
-	BadLinks      []string               `protobuf:"bytes,21,rep,name=bad_links,json=badLinks,proto3" json:"bad_links,omitempty"`         // those of them that do answer it, but over a bad link
-	Cursor        uint64                 `protobuf:"varint,50,opt,name=cursor,proto3" json:"cursor,omitempty"`                            // of the last Changes that a router has acted on
+	OutOfReach    []string               `protobuf:"bytes,20,rep,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`                                                                                   // the nodes that a router has had relieved of leaders, and still can't use
+	BadLinks      []string               `protobuf:"bytes,21,rep,name=bad_links,json=badLinks,proto3" json:"bad_links,omitempty"`                                                                                           // those of them that do answer it, but over a bad link
+	Cursor        uint64                 `protobuf:"varint,50,opt,name=cursor,proto3" json:"cursor,omitempty"`                                                                                                              // of the last Changes that a router has acted on
+	StreamLagsMs  map[string]uint64      `protobuf:"bytes,152,rep,name=stream_lags_ms,json=streamLagsMs,proto3" json:"stream_lags_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by table: how far behind its consumers have been, for the worst
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +410,13 @@ func (x *MemberReport) GetCursor() uint64 {
 		return x.Cursor
 	}
 	return 0
+}
+
+func (x *MemberReport) GetStreamLagsMs() map[string]uint64 {
+	if x != nil {
+		return x.StreamLagsMs
+	}
+	return nil
 }
 
 // A Process is a router or a control process. Storage nodes have more to say, in NodeStatus.
@@ -852,7 +860,7 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x01R\brequests\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x01R\arefused\"\xfe\x01\n" +
+	"\arefused\x18\x05 \x01(\x01R\arefused\"\x93\x03\n" +
 	"\fMemberReport\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x1a\n" +
 	"\bstopping\x18\x02 \x01(\bR\bstopping\x12\x17\n" +
@@ -861,7 +869,11 @@ const file_traffic_proto_rawDesc = "" +
 	"\fout_of_reach\x18\x14 \x03(\tR\n" +
 	"outOfReach\x12\x1b\n" +
 	"\tbad_links\x18\x15 \x03(\tR\bbadLinks\x12\x16\n" +
-	"\x06cursor\x182 \x01(\x04R\x06cursorJ\x04\b\x16\x10\x17\"\x82\x02\n" +
+	"\x06cursor\x182 \x01(\x04R\x06cursor\x12R\n" +
+	"\x0estream_lags_ms\x18\x98\x01 \x03(\v2+.heatsink.v1.MemberReport.StreamLagsMsEntryR\fstreamLagsMs\x1a?\n" +
+	"\x11StreamLagsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x16\x10\x17\"\x82\x02\n" +
 	"\aProcess\x12-\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x19.heatsink.v1.Process.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -920,7 +932,7 @@ func file_traffic_proto_rawDescGZIP() []byte {
 }
 
 var file_traffic_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_traffic_proto_goTypes = []any{
 	(Process_Role)(0),      // 0: heatsink.v1.Process.Role
 	(Event_Kind)(0),        // 1: heatsink.v1.Event.Kind
@@ -934,27 +946,29 @@ var file_traffic_proto_goTypes = []any{
 	(*HistoryRequest)(nil), // 9: heatsink.v1.HistoryRequest
 	(*History)(nil),        // 10: heatsink.v1.History
 	(*MinuteTotals)(nil),   // 11: heatsink.v1.MinuteTotals
-	nil,                    // 12: heatsink.v1.Minute.OmittedByTableEntry
-	(*Levels)(nil),         // 13: heatsink.v1.Levels
+	nil,                    // 12: heatsink.v1.MemberReport.StreamLagsMsEntry
+	nil,                    // 13: heatsink.v1.Minute.OmittedByTableEntry
+	(*Levels)(nil),         // 14: heatsink.v1.Levels
 }
 var file_traffic_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Traffic.tables:type_name -> heatsink.v1.TableTraffic
 	4,  // 1: heatsink.v1.Traffic.keys:type_name -> heatsink.v1.KeyTraffic
 	6,  // 2: heatsink.v1.MemberReport.member:type_name -> heatsink.v1.Process
 	2,  // 3: heatsink.v1.MemberReport.traffic:type_name -> heatsink.v1.Traffic
-	0,  // 4: heatsink.v1.Process.role:type_name -> heatsink.v1.Process.Role
-	13, // 5: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
-	2,  // 6: heatsink.v1.Minute.traffic:type_name -> heatsink.v1.Traffic
-	8,  // 7: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
-	12, // 8: heatsink.v1.Minute.omitted_by_table:type_name -> heatsink.v1.Minute.OmittedByTableEntry
-	1,  // 9: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
-	7,  // 10: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
-	11, // 11: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 4: heatsink.v1.MemberReport.stream_lags_ms:type_name -> heatsink.v1.MemberReport.StreamLagsMsEntry
+	0,  // 5: heatsink.v1.Process.role:type_name -> heatsink.v1.Process.Role
+	14, // 6: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
+	2,  // 7: heatsink.v1.Minute.traffic:type_name -> heatsink.v1.Traffic
+	8,  // 8: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
+	13, // 9: heatsink.v1.Minute.omitted_by_table:type_name -> heatsink.v1.Minute.OmittedByTableEntry
+	1,  // 10: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
+	7,  // 11: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
+	11, // 12: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_traffic_proto_init() }
@@ -969,7 +983,7 @@ func file_traffic_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_traffic_proto_rawDesc), len(file_traffic_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

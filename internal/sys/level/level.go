@@ -75,6 +75,7 @@ var introduced = map[Level][]string{
 
 		// Streams.
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
+		"ClusterStatus.streams", "ClusterStatus.stream_bytes", "MemberReport.stream_lags_ms",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",

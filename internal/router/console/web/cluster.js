@@ -25,13 +25,15 @@ export function showCluster({ root, signal }) {
         !cluster.CanCreateTables && notice("warn", "Tables can't be created just now: too few nodes are up and have room."),
         cluster.Waiting.map(what => notice("warn", `Waiting: ${what}`)),
         cluster.Lagging.map(lag => notice(lag.Backfilled < 1 ? "faint" : "warn", indexLink(lag), ` is ${lag.Summary}`)),
+        cluster.Streams.filter(s => s.CrowdedNodes).map(s => notice("warn", "The stream of ", tableLink(s.TableName),
+          ` is filling the disks of ${count(s.CrowdedNodes)} nodes: lower its tag heatsink:stream-hours, or add nodes`)),
         cluster.Announcements.map(event => notice("faint", tableLink(event.TableName), ` is ${announced(event)}`)),
         cluster.Processes.filter(p => p.State === "waiting").map(p => notice("warn", `Waiting: ${p.Address}: ${p.Waiting}`))),
       tiles(cluster),
       el("div.columns", null,
         el("div.stack", null,
           hurtingTables(cluster.Traffic, "requests a second", "Every request is being served."), processes(cluster.Processes), nodes(cluster.Nodes)),
-        el("div.stack", null, hottestKeys(cluster.Traffic, "requests a second", 10), busiestTables(cluster.Traffic.Tables))));
+        el("div.stack", null, hottestKeys(cluster.Traffic, "requests a second", 10), busiestTables(cluster.Traffic.Tables), streams(cluster))));
   });
 }
 
@@ -112,3 +114,11 @@ const busiestTables = all =>
     grid(all.filter(t => t.Served).sort((a, b) => b.Served - a.Served).slice(0, 10), "No table has traffic.",
       ["Table", "name", t => tableLink(t.Table)],
       ["Served a second", "number", t => count(t.Served)]));
+
+const streams = ({ Streams, StreamBytes }) => Streams.length > 0 &&
+  card("Streams", `${bytes(StreamBytes)} in all, on each of three replicas`,
+    grid(Streams, "",
+      ["Table", "name", s => tableLink(s.TableName)],
+      ["Records", "number", s => bytes(s.Bytes)],
+      ["Kept for", "number", s => `${count(s.KeepHours)} h`],
+      ["Reads behind", "number", s => (s.BehindSeconds === undefined ? "not being read" : `${count(s.BehindSeconds)} s`)]));
