@@ -193,6 +193,9 @@ func (n *node) aim(now time.Duration) aim {
 
 // offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.
 func (r *Router) offer(n *node, c *call) {
+	if n.window.lines[wire.Line_ORDINARY].stands && !c.hot() && c.queued.Cost == 0 { // only as it first comes
+		n.window.census.arrive(r.now, c.req.Table)
+	}
 	n.window.grantTurn(r.now, c)
 	switch size := n.windowSize(r.now); {
 	case n.tooLateFor(r.now, c):
@@ -370,6 +373,7 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 		n.QueuedMs = uint32((now - n.arrived).Milliseconds())
 		batch.Notices = append(batch.Notices, n.Notice)
 	}
+	r.ration.Offer(now, batch, r.shedder.RanksHeard())
 	batch.Losing, s.notices, s.ping = s.node.link.Overflows(now), nil, false
 	return batch, max(s.gap, s.node.link.Pace())
 }
@@ -396,7 +400,7 @@ func (r *Router) end(s *Stream) {
 	r.release(s.node)
 }
 
-// Receive takes a batch from a node.
+// Receive takes a batch from a node. The caller may first give its hints to the shedder, which needs no lock, and remove them.
 func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	n := s.node
 	if n.stream != s {
