@@ -3,6 +3,8 @@
 package process
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -16,7 +18,20 @@ func attributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-func pinThread(cpus []int) error {
+func pinThread(cpus []int) error { return pin(0, cpus) }
+
+// PinSelf confines this process to the CPUs, if any are given. A thread that starts meanwhile may be missed.
+func PinSelf(cpus []int) error {
+	threads, err := procfs.AllThreads(syscall.Getpid())
+	for _, thread := range threads {
+		if failure := pin(thread.PID, cpus); !errors.Is(failure, unix.ESRCH) {
+			err = cmp.Or(err, failure)
+		}
+	}
+	return err
+}
+
+func pin(thread int, cpus []int) error {
 	if len(cpus) == 0 {
 		return nil
 	}
@@ -24,7 +39,7 @@ func pinThread(cpus []int) error {
 	for _, cpu := range cpus {
 		set.Set(cpu)
 	}
-	if err := unix.SchedSetaffinity(0, &set); err != nil {
+	if err := unix.SchedSetaffinity(thread, &set); err != nil {
 		return fmt.Errorf("pinning to CPUs %v: %w", cpus, err)
 	}
 	return nil

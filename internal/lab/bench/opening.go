@@ -67,7 +67,9 @@ type Opening struct {
 	Phases `embed:""`
 	Ramp   time.Duration `group:"Timing" help:"Time in which the surge reaches its height." default:"2s"`
 
-	firstPlayer uint32 // openings that share a table need different keys
+	firstPlayer  uint32 // openings that share a table need different keys
+	streamed     bool
+	streamShards int
 }
 
 func isShare(f float64) bool { return 0 <= f && f <= 1 }
@@ -150,6 +152,9 @@ func (o *Opening) prepare(ctx context.Context, r *rig, name string) (*trial, err
 	units := unitsOf(o.Reads, o.ItemSizes...)
 	table := tableFor(r.tableName("tournament"), float64(o.Budget)/units.total(), units)
 	table.Partitions, table.Fixed = o.Partitions, o.Reshape == "off"
+	if o.streamed {
+		table.Stream, table.StreamShards = true, o.streamShards
+	}
 	t.addTable(table)
 	t.addTable(tableFor(r.tableName("quiet"), o.QuietRate/quietLoad, units))
 	if err := r.createTables(ctx, t.Tables); err != nil {

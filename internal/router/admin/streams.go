@@ -194,7 +194,7 @@ func (s streamCalls) iterator(ctx context.Context, scope dynamo.Scope, in *reque
 			it.After = stream.Before(it.After)
 		}
 	}
-	if it, err = dynamo.Seek(ctx, s, meta.Name, it, in.ShardIteratorType == request.Latest); err != nil {
+	if it, err = dynamo.Seek(s, meta.Name, it, in.ShardIteratorType == request.Latest); err != nil {
 		return nil, err
 	}
 	return object{"ShardIterator": it.Token(meta)}, nil

@@ -110,6 +110,7 @@ type Server struct {
 	verifier sigv4.Verifier
 	lanes    *lanes
 	pacer    *pacer
+	ration   *ration
 	callers  callers
 	bodies   bodies
 	waste    waste
@@ -142,7 +143,7 @@ type route struct {
 func NewServer(config Config, backend Backend, registry prometheus.Registerer) (*Server, error) {
 	cores := cmp.Or(config.Cores, runtime.GOMAXPROCS(0))
 	s := &Server{
-		backend: backend, lanes: newLanes(cores), pacer: newPacer(), metrics: newMetrics(registry),
+		backend: backend, lanes: newLanes(cores), pacer: newPacer(), ration: newRation(cores), metrics: newMetrics(registry),
 		callers: callers{byID: map[string]*caller{}}, bodies: bodies{byKey: map[string]int64{}},
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
 		auditor: newAuditor(), private: config.PrivateNetwork || config.TLSCert != "", needsID: !config.AcceptWritesWithoutID,

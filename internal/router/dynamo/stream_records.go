@@ -16,7 +16,7 @@ import (
 const recordOverhead = 512
 
 // putPage ends the page early if its JSON grows too large, as a Query's does.
-func (r recordsCall) putPage(page stream.Page) {
+func (r *recordsCall) putPage(page stream.Page) {
 	r.put(`{"Records":[`)
 	for i := range page.Records {
 		if len(r.out) >= pageJSON {
@@ -35,7 +35,7 @@ func (r recordsCall) putPage(page stream.Page) {
 	r.putEnd("}")
 }
 
-func (r recordsCall) putRecord(record *history.Record) {
+func (r *recordsCall) putRecord(record *history.Record) {
 	r.http.Out = r.out
 	r.http.Reserve(recordOverhead)
 	r.out = r.http.Out

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -61,7 +62,7 @@ func (s *Server) getRecords(c *call) error {
 		time.Sleep(min(wait, pollGap))
 	}
 	c.table, c.http.Heavy = tableOf(found), true
-	return recordsCall{c, it}.answer(limit)
+	return (&recordsCall{call: c, from: it}).answer(limit)
 }
 
 // openStream returns the table with this ID. Consumers take one that isn't found for the end of their shard, so that is
@@ -93,20 +94,17 @@ func openStream(b Backend, name string, id uint64, deadline time.Time, load func
 }
 
 // Seek returns the iterator with which a consumer begins: the latest, or else the one given, unless records after that are gone.
-func Seek(ctx context.Context, b Backend, name string, it stream.Iterator, latest bool) (stream.Iterator, error) {
+func Seek(b Backend, name string, it stream.Iterator, latest bool) (stream.Iterator, error) {
 	deadline := time.Now().Add(itemTimeout)
 	t, err := openStream(b, name, it.Table, deadline, func() (Table, error) { return b.Table(name, deadline) })
 	if err != nil || it.Oldest {
 		return it, err
 	}
-	run := func(poll *stream.Poll) (stream.Page, error) {
-		return runPoll(b, t, poll, deadline, func(int) error { return ctx.Err() }, func() {})
-	}
 	if latest {
-		page, err := run(stream.Latest(it, startsOf(t, it)))
+		page, err := runPoll(b, t, stream.Latest(it, startsOf(t, it)), deadline, seeker{})
 		return page.Next, err
 	}
-	_, err = run(stream.NewPoll(it, 1, startsOf(t, it)))
+	_, err = runPoll(b, t, stream.NewPoll(it, 1, startsOf(t, it)), deadline, seeker{})
 	return it, err
 }
 
@@ -114,10 +112,22 @@ func startsOf(t Table, it stream.Iterator) []uint64 {
 	return t.Starts(it.Hashes().First, it.Hashes().Last, math.MaxInt32)
 }
 
-// runPoll sends a poll's reads, round by round. It calls work before it decodes so many bytes of replies, and rest before it waits for more.
-func runPoll(b Backend, t Table, poll *stream.Poll, deadline time.Time, work func(bytes int) error, rest func()) (stream.Page, error) {
+// A poller is told when its poll is about to decode so many bytes of replies, and to wait for so many reads.
+type poller interface {
+	work(bytes int) error
+	rest(reads int)
+}
+
+// A seeker's replies have a row at most, and its caller has waited for its turn already.
+type seeker struct{}
+
+func (seeker) work(int) error { return nil }
+func (seeker) rest(int)       {}
+
+// runPoll sends a poll's reads, round by round.
+func runPoll(b Backend, t Table, poll *stream.Poll, deadline time.Time, caller poller) (stream.Page, error) {
 	for reads := poll.Reads(); len(reads) > 0; reads = poll.Reads() {
-		rest()
+		caller.rest(len(reads))
 		replies, done := make([]*wire.Reply, len(reads)), make(chan int, len(reads))
 		for i, read := range reads {
 			t.Send(read.Request, deadline, nil, func(reply *wire.Reply) { replies[i] = reply; done <- len(reply.Body) })
@@ -126,7 +136,7 @@ func runPoll(b Backend, t Table, poll *stream.Poll, deadline time.Time, work fun
 		for range reads {
 			bytes += <-done
 		}
-		if err := work(bytes); err != nil {
+		if err := caller.work(bytes); err != nil {
 			return stream.Page{}, err
 		}
 		for i, read := range reads {
@@ -153,20 +163,26 @@ func runPoll(b Backend, t Table, poll *stream.Poll, deadline time.Time, work fun
 type recordsCall struct {
 	*call
 	from stream.Iterator
+
+	rationed bool
+	working  time.Time // since when it has been, or zero
 }
 
-func (r recordsCall) answer(limit int) error {
-	starts := startsOf(r.table, r.from)
-	flow := queue.Flow{ID: r.table.id + 1, Hot: true} // not the table's own, whose large items must not wait for its consumers
-	work := func(bytes int) error {
-		if r.enterLane(flow, bytes) != nil {
-			return errReadingTooMuch
-		}
-		return nil
+func (r *recordsCall) answer(limit int) error {
+	giveUp := time.Now().Add(laneWait)
+	leave, err := r.server.callers.enter(r.caller.Id, Streams, pollsInHand, 0, giveUp)
+	if err != nil {
+		return errReadingTooMuch
 	}
-	page, err := runPoll(r.server.backend, r.table, stream.NewPoll(r.from, limit, starts), r.deadline(), work, r.leaveLane)
+	defer leave()
+	r.rationed = r.server.pacer.sinceCompany(time.Now()) < companyLasts
+	if r.rationed && !r.server.ration.await(queue.Flow{ID: r.table.id ^ xxhash.Sum64String(r.caller.Id)}, giveUp) {
+		return errReadingTooMuch
+	}
+	defer r.rest(0)
+	page, err := runPoll(r.server.backend, r.table, stream.NewPoll(r.from, limit, startsOf(r.table, r.from)), r.deadline(), r)
 	if err == nil {
-		err = work(len(page.Records) * recordOverhead)
+		err = r.work(len(page.Records) * recordOverhead)
 	}
 	if err != nil {
 		return err
@@ -174,4 +190,25 @@ func (r recordsCall) answer(limit int) error {
 	r.server.lags.note(r.server.backend.Clock().Now(), r.table.name, page)
 	r.putPage(page)
 	return nil
+}
+
+// work takes a lane in a flow that isn't the table's own, whose large items must not wait for its consumers.
+func (r *recordsCall) work(bytes int) error {
+	if r.enterLane(queue.Flow{ID: r.table.id + 1, Hot: true}, bytes) != nil {
+		return errReadingTooMuch
+	}
+	if r.working.IsZero() {
+		r.working = time.Now()
+	}
+	return nil
+}
+
+func (r *recordsCall) rest(reads int) {
+	spent := time.Duration(reads) * readCost
+	if !r.working.IsZero() {
+		spent, r.working = spent+time.Since(r.working), time.Time{}
+	}
+	if r.leaveLane(); r.rationed {
+		r.server.ration.charge(spent)
+	}
 }

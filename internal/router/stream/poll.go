@@ -16,8 +16,11 @@ const (
 	MaxRecords, pageBytes = 1000, 1 << 20
 	// readsAtOnce bounds a round. A shard has more partitions only if its owner has fixed the shards' number.
 	readsAtOnce = 64
-	// Each read asks for twice its share of what the page lacks, and a little more. After maxFills of those, a page that could be fuller is returned.
-	spareRecords, spareBytes, maxFills = 16, 32 << 10, 3
+	// Each read asks for one and a half times its share of what the page lacks, and a little more.
+	// After maxFills more rounds, a page that could be fuller is returned.
+	spareRecords, spareBytes, maxFills = 8, 8 << 10, 8
+	// readBytes bounds a reply, which holds up those behind it on its node's connection.
+	readBytes = 128 << 10
 )
 
 // ErrTrimmed means that a record after the iterator's position is gone.
@@ -113,7 +116,7 @@ func (p *Poll) Reads() (reads []Read) {
 		after := later(piece.through, p.floor)
 		read := &wire.HistoryRead{Era: p.from.Era, LastHash: piece.hashes.Last, AfterUs: after.TimestampUs, AfterHome: after.Home}
 		if p.limit > 0 {
-			read.MaxRecords, read.MaxBytes = share(records, sharers, spareRecords), share(bytes, sharers, spareBytes)
+			read.MaxRecords, read.MaxBytes = share(records, sharers, spareRecords), min(share(bytes, sharers, spareBytes), readBytes)
 		}
 		if piece.state == caughtUp {
 			read.TickToUs = p.goalUs
@@ -132,7 +135,7 @@ func (p *Poll) restart() {
 	}
 }
 
-func share(room, among, spare int) uint32 { return uint32(max(1, min(room, 2*room/among+spare))) }
+func share(room, among, spare int) uint32 { return uint32(max(1, min(room, 3*room/(2*among)+spare))) }
 
 // wanted returns the pieces that keep the page from being returned.
 func (p *Poll) wanted() []*piece {
