@@ -30,21 +30,33 @@ In `TestAHotItemLocksNoPartnerThatItRefuses`, 5,000 players enter within 2 s at 
 
 The pool served 578 entries under both, in the one seed that was compared. If each player writes 2 ms after entering, the p99 falls from 39 ms to 9.7. That rest is the lock of an entry that is served, which lasts for two log entries as any transaction's does.
 
+On real processes, we ran `bench transactions --preset hot-pool --ceiling 100 --entries 400 --entrants 50 --own-rate 150` with three nodes on two cores of a very busy machine, with the builds in turn. Even other partitions' reads had 1.8 to 2.8 times their calm p99 there.
+
+| seed | the players' p99 before, ms: calm and surge | after |
+|---|--:|--:|
+| 11 | 8.2, 42 | 6.4, **668** |
+| 12 | 7.7, 37 | 7.5, 18 |
+| 13 | 6.4, 39 | 5.6, 16 |
+
+Five more runs of seed 11 with the new build gave 2,028, 588, 22, 12 and 12 ms.
+
 ## One conflict could get the pool locked for good
 
 A router that met a lock on the pool remembered that for 2 s, and meanwhile locked the pool itself, to take it in its turn. Others then met those locks, and did likewise.
-With syncs of 4 ms, one dead router's lock began a queue that lasted for the rest of the surge. We found this by reading, after some very slow runs on real processes. Those turned out to be something else, probably stalls of a shared disk.
+With syncs of 4 ms, one dead router's lock began a queue that lasted for the rest of the surge. We found this by reading, after some very slow runs on real processes. The two that we then logged were something else: their transactions were slow in their first attempt, probably for stalls of a shared disk.
 
-Now an item that has proved hot, and is the only one in its transaction that others want, stays the anchor for the first two attempts. In `TestAHotItemIsNotLockedForGoodAfterOneConflict`, on four seeds, the entries of the third and fourth seconds went from a p99 of 465 to 696 ms to 48 to 50. Those served went from 351 to 398 to 496 to 503, of the 500 that the ceiling allows.
+Now an item that routers are shedding, and that is the only one in its transaction that others want, stays the anchor for the first two attempts. In `TestAHotItemIsNotLockedForGoodAfterOneConflict`, on four seeds, the entries of the third and fourth seconds went from a p99 of 465 to 696 ms to 48 to 50. Those served went from 351 to 398 to 496 to 503, of the 500 that the ceiling allows.
 
-Two wider rules harmed trades among eight accounts, which must be taken in order. The second column is of eight seeds at 75 trades a second, and the third of four to six at 600.
+Three wider rules harmed trades among eight accounts, which must be taken in order.
 
-| the anchor stays if | seeds with refusals | served a second |
-|---|--:|--:|
-| never, as it was | 0 | 178 to 230 |
-| it is four times as hot as the rest | 3 | not run |
-| that, and its leader has called it hot | 0 | 59 to 126 |
-| **its leader has, and no other item is hot or contended** | 0, of six | 167 to 299 |
+| the anchor stays if | trades among eight accounts |
+|---|---|
+| it is four times as hot as the rest | At 75 a second, three seeds of eight had refusals, where none had. |
+| that, and its leader has called it hot | At 600 a second, 59 to 126 were served, against 178 to 230. |
+| its leader has, and no other item is hot or contended | At 200 a second, 330 to 527 of 600 were served, against 472 to 550. |
+| **it is being shed, and no other item is hot or contended** | Every seed that was compared played exactly as before. |
+
+A pool that is under its ceiling can still fall into that queue.
 
 ## What it costs
 

@@ -68,7 +68,7 @@ func (t *transaction) short(p *part) bool { return t.r.now < p.table.shortUntil 
 //
 // If others lock that item, it can be waited for only in its turn, and so the last part decides.
 // But that locks the item again, and all who meet that lock could follow suit for as long as the surge lasts. So it is put off
-// if the item alone is hot, and more than merely contended, or if it combines its writes. It is never done to one that combines and alone is hot.
+// if the item alone is hot and is being shed, or if it combines its writes. It is never done to one that combines and alone is hot.
 func (t *transaction) anchor() *part {
 	last := t.parts[len(t.parts)-1]
 	anchor, hot := last, 0
@@ -90,7 +90,7 @@ func (t *transaction) anchor() *part {
 	crowd, _ := t.crowds.find(t.r.now, keyOf(anchor))
 	switch {
 	case !crowd.locked, crowd.combines && hot == 1:
-	case t.attempts > 2, !crowd.combines && (hot > 1 || t.heat(anchor) <= outranks):
+	case t.attempts > 2, !crowd.combines && (hot > 1 || anchor.req.Shed == 0):
 		return last
 	}
 	return anchor
