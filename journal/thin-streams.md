@@ -39,6 +39,16 @@ About 350 ms of what is left is in the node, since every router may have at leas
 
 Stalls of 0.3, 1 and 1.8 s, at 50, 70 and 90% of capacity, refuse nobody in three seeds, before or after. The exception is 1.8 s at 90%, which refused 217 of 12,700 and now 159.
 
+A real router agrees. With `heatsink-lab scale router --nodes 60 --capacity 12 --rates 1800 --warm-up 14s --each 8s`, which is 2.5 times capacity, three runs each served 715 to 720 a second:
+
+| ms | before | after |
+|---|---|---|
+| A served request's median time in the router | 800, 800, 800 | 135, 137, 136 |
+| Its p99 there | 896, 977, 910 | 787, 819, 805 |
+| A refusal's p99 | 156, 152, 145 | 9, 10, 12 |
+
+The scorecard's five shapes of full links, in four seeds, have exactly the same figures as before.
+
 ## What it misses
 
 The aim was to refuse every excess within 100 ms. That holds once a line stands, and the bold figures miss it. **It doesn't hold at the onset**: in the first 8 s at twice capacity, a tenth of the refusals take over 444 ms, and with ranked keys half take over 1.3 s.

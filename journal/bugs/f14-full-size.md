@@ -15,6 +15,8 @@ At `6f839f66` and `15be8c16`, [one cell of 60 nodes](../one-cell.md) ran behind 
 
 At `f29d5ffe`, [600 nodes and 197 routers](../full-size.md) served 1.38 million a second, and 1.31 million when offered 2.26. The routers were the limit, so the nodes' network was never saturated as it had been. There were also twice as many machines, of half the size, so not all of the gain is the store's.
 
+On one machine, a router on a simulated poor host then showed [why a core was idle](../routers-lock.md): its loops parked on its lock. They no longer do. That has not been confirmed at full size.
+
 **Answers over 5 s.** A request's 4 s count from when its router reads it, so the time that it lay in its socket comes on top. Counting that time would take a system call for every request, in a router that is already behind. It was not tried.
 
 **Test.** `TestARequestThatARouterReadsLateIsAnsweredInTime` is marked, and shows that with a pause. Falling behind takes hundreds of machines, and `heatsink bench fleet` is the way to run it.
