@@ -91,6 +91,8 @@ func (ss *streams) apply(now time.Duration, change *wire.StreamChange, t *table,
 	switch enabled := meta.Streams.Enabled(); {
 	case change.Enable && enabled != nil:
 		return invalid("Table already has an enabled stream: TableName: %s", meta.Name)
+	case change.Enable && meta.Streams.Latest().GetStatus() == wire.Stream_DISABLING: // or a partition might skip to the new one, with a transaction that belongs in the old
+		return status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: the last stream of table %s is still being disabled", meta.Name)
 	case change.Enable && len(meta.Streams.GetAll()) >= maxStreams:
 		return status.Errorf(codes.ResourceExhausted, "a table may have at most %d streams, and a disabled one counts for as long as its records are kept", maxStreams)
 	case change.Enable:

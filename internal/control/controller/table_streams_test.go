@@ -72,6 +72,10 @@ func TestAStreamIsEnabledOnlyOnceEveryPartitionFilesItsRecords(t *testing.T) {
 		}
 		_, err := w.UpdateTable(w.clock, turnStream(step.on))
 		wantCode(t, "the same change again", err, codes.InvalidArgument)
+		if !step.on {
+			_, err = w.UpdateTable(w.clock, turnStream(true))
+			wantCode(t, "enabling another meanwhile", err, codes.FailedPrecondition)
+		}
 		w.deliver = nil
 		w.run(5 * time.Second)
 		if w.wantStreams(step.after); w.groups[0].settings.History.Shards != step.shardsInForce {
@@ -209,6 +213,7 @@ func TestATablesStreamsAndHoursAreBounded(t *testing.T) {
 	}
 	for i := range 2 * maxStreams {
 		w.must(w.UpdateTable(w.clock, turnStream(i%2 == 0)))
+		w.run(10 * RetryEvery)
 	}
 	_, err := w.UpdateTable(w.clock, turnStream(true))
 	wantCode(t, "one more", err, codes.ResourceExhausted)

@@ -23,7 +23,7 @@ const streamedSeeds = 900_000
 func hasStreams(seed uint64) bool { return seed%1_000_000 >= streamedSeeds }
 
 const (
-	fickleTable, growingTable = "tight", "growing"
+	growingTable = "growing"
 	// The growing table's budget doubles up to this, and its shards with it.
 	grownBudget = 240
 )
@@ -76,9 +76,13 @@ func (control *control) addStreams() *consumers {
 	}
 	c.repeat(100*ms, func() bool { c.discover(); return !c.closing })
 	c.repeat(300*ms, func() bool { c.dropIn(); return w.now < faultsEnd })
-	c.repeat(3*time.Second, func() bool {
-		if t := w.control.named(fickleTable); t.active && w.now < faultsEnd {
-			c.turn(t, c.rng.IntN(3) > 0)
+	fickle, flicks := w.control.named("tight"), 3*time.Second
+	if w.bank != nil { // so that streams end amid transactions
+		fickle, flicks = w.control.named("players"), 500*ms
+	}
+	c.repeat(flicks, func() bool {
+		if fickle.active && w.now < faultsEnd {
+			c.turn(fickle, c.rng.IntN(3) > 0)
 		}
 		return w.now < faultsEnd
 	})

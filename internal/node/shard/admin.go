@@ -128,7 +128,7 @@ func (c adminCall) onLeader(now time.Duration) {
 		if g.replica.State().Settings.Version >= kind.Configure.Version {
 			c.conclude(nil)
 		} else {
-			c.log(g, &wire.Command{Kind: &wire.Command_Settings{Settings: kind.Configure}})
+			c.configure(g, kind.Configure)
 		}
 	case *wire.AdminOp_SetSplitCredit:
 		credit := &wire.CreditCommand{Generation: desc.Generation, SplitCredit: kind.SetSplitCredit}
