@@ -19,7 +19,10 @@ func TestAHistoryEndsOnlyAfterTheTransactionsThatWereAcknowledged(t *testing.T) 
 
 	settings := st.holder("a", 0).replica.State().Settings.CloneVT()
 	settings.Version, settings.History.Era, settings.History.Shards = settings.Version+1, 2, 0
-	st.admin(0, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	for range 3 { // as control does
+		st.order(0, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+		st.run(endPatience)
+	}
 	if result, records := st.filed(0); !result.LaterEra || len(records) != 1 {
 		t.Errorf("it ends with %v", result)
 	}
