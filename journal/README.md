@@ -69,6 +69,7 @@ wrong answers don't suffer from that. Latencies do.
 - [ring](ring.md): a log of our own, and why a crash still loses only a suffix
 - [separated-values](separated-values.md): writing each byte 8 times, not 28
 - [history-on-disk](history-on-disk.md): a history of changes needs its own tree, since a deeper one halves refills
+- [reading-streams](reading-streams.md): eras, the merge across partitions, a transaction that outlived its stream, and what greedy consumers cost
 - [background-work](background-work.md): one budget for censuses, snapshots, backups and large writes (H37)
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes

@@ -1,0 +1,66 @@
+package operator
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+)
+
+// A consumer has read a write that the survivor missed. It must still get the writes that follow the salvage.
+func TestAConsumerGoesOnThroughASalvage(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	check(t, s.client.CreateTable(ctx, client.Table{Name: "players", ReadBudget: 50, WriteBudget: 50, Stream: true, StreamShards: 1}))
+	arn, err := s.client.LatestStream(ctx, "players")
+	check(t, err)
+	images, ended := make(chan string, 10), make(chan error, 1)
+	go func() {
+		ended <- client.Follower{Client: s.client, ARN: arn, Take: func(_ string, records []client.Record) bool {
+			for _, r := range records {
+				images <- strings.Map(digit, string(r.Dynamodb.OldImage)) + ">" + strings.Map(digit, string(r.Dynamodb.NewImage))
+			}
+			return false
+		}}.Run(ctx)
+		close(images)
+	}()
+	nodes := s.Members(cluster.Node)
+	survivor, lost := nodes[0], nodes[1:]
+	s.setCounter("players", 1)
+	s.await("status", "Stream:      players keeps", "its reads are")
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	survivor.Kill()
+	s.setCounter("players", 2)
+	got := []string{<-images, <-images}
+
+	cluster.Each(lost, (*cluster.Member).Kill)
+	check(t, survivor.Start())
+	for _, m := range lost {
+		s.await("declare-lost --yes "+m.Address, "is lost")
+		_, err := s.Add(ctx, cluster.Node)
+		check(t, err)
+	}
+	s.await(s.salvageKeeping(survivor)+" --accept-loss players", "Salvaged")
+	s.setCounter("players", 3)
+	check(t, s.client.DisableStream(ctx, "players"))
+	for image := range images {
+		got = append(got, image)
+	}
+	shards, _, err := s.client.Shards(ctx, arn)
+	if check(t, <-ended); err != nil || !slices.Equal(got, []string{">1", "1>2", "1>3"}) || len(shards) != 2 || shards[1].ParentShardId != shards[0].ShardId {
+		t.Errorf("it has read %q from the shards %v: %v", got, shards, err)
+	}
+}
+
+func digit(r rune) rune {
+	if '0' <= r && r <= '9' {
+		return r
+	}
+	return -1
+}

@@ -1,0 +1,55 @@
+# Reading streams
+
+Each partition keeps a history of its changes ([history-on-disk](history-on-disk.md)). This is about the other half: how control names a stream's shards, and how a router makes DynamoDB's pages of those histories.
+
+## The problem
+
+Consumers need each item's records once and in order, and they assume more than DynamoDB documents. The Kinesis Client Library and Flink wait for exactly one parent of a shard, and take `ResourceNotFoundException` for a shard's end. Small pollers list shards once, or begin new ones at `LATEST`. Our partitions split twenty ways at each tournament, and merge again.
+
+| design | why not |
+|---|---|
+| Shards follow partitions, as in DynamoDB | A merge has two parents, which consumers can't order. Each opening would make some twenty shards, and lose the small pollers' records. |
+| A hidden table that is fed like an index | A second Raft write for each record, and a hot key's backlog would refuse its writers. |
+| Serve from the object store | A minute late, and down whenever that store is. |
+| **Fixed ranges of hashes, merged from the partitions at read time** | Chosen. A poll costs a read for each partition of the shard, and an idle partition must tick. |
+
+These were reasoned, and only the last was built.
+
+## Control
+
+An *era* is a stretch in which the shards stay the same. Its ID is the version of the first record of the table that has it. Versions already rise across old catalogs, and an old catalog already takes later records from the partitions, so eras needed no recovery code of their own.
+
+- **Shards go by budget, size and the partitions tag, and never by load.** Counting load would let one opening multiply a table's shards for good.
+- **Salvage begins an era** before the first order is sent, since the survivor's clock may be behind what consumers have read. A stateless rule was considered: skip that if the partition hasn't logged the present era. After a failover, control knows only the survivor's version, and the lost majority may have been further. So there is a flag for each lost partition, and a failover costs one needless era.
+- **Eras are forgotten by uptime, not by date.** Forgetting one makes its rows go at once, so a jump of the clocks would have deleted records within their retention. Uptime lags, so a disabled stream may be listed for longer than it has records.
+
+## The merge
+
+A poll works in rounds, and is pure, so the simulation runs it ([`router/stream`](../internal/router/stream/poll.go)).
+
+- **When to tick.** Ticking only when nothing can be returned is cheaper, but then a consumer that polls each second gets a record one poll late. So a poll ticks whenever it holds a record back, at most once for each partition. Its goal is fixed after the first round, or a busy neighbour would call for ticks without end. A position from a client is never a goal.
+- **`TRIM_HORIZON`** starts at the latest trim mark of any partition. Starting at the earliest record would return a few that are about to go, and then fail as trimmed. The first version went on from each partition's own place when a mark turned up. A partition with an hour of rows below that mark would then never have got past it, within a poll's few rounds. Now the poll starts over from the mark.
+- **Iterators hold everything, and are signed** with the table's seed. So they need neither control nor a router's memory. They also have a checksum. Without it, damage to the table's name would be answered `ResourceNotFoundException`, which ends a shard silently.
+- **Event IDs** were first made from the item's hash. That would have told any reader where keys lie, which is secret. They use the row's home, which the sequence number shows anyway.
+
+## A bug: a transaction at the end of a stream
+
+A transaction is acknowledged when its anchor is written, and its locked items follow. If the stream was disabled in between, those items had no records, though the write was acknowledged before the call. It was found while writing down the promise. The simulation then showed it in 2 seeds of 20, once it disabled the bank's stream twice a second.
+
+Filing the record in the ended era is no cure, since consumers may have seen that end. So a leader waits for the locks that it holds before it logs the settings that end its history (`shard/history_end.go`). Control refuses to enable the next stream until then, or a partition could skip the ending. Resharding needs no wait, since the record goes to a child shard. All 20 seeds pass with that.
+
+## Checks
+
+`lab/history` holds each stream against the clients' own record, in the simulation and in the torture. Two planted bugs are caught: a merge that passes an idle partition's clock (14 seeds of 14), and a resumed poll that repeats part of a combined row (4 of 14).
+
+A third was missed: `LATEST` that doesn't tick. Timestamps follow dates, so it matters only when one clock runs ahead, and those seeds seldom have that. `TestLatestLeadsToExactlyTheLaterRecords` has such clocks.
+
+One torture of every fault read 122,792 records of four tables through 387 splits, 372 merges and 1,214 moves, and all were right.
+
+## What consumers cost
+
+No budget pays for reading, so three things bound it.
+
+- A consumer that has caught up waits until 20 ms after its last page. The date is in its iterator, so one that pauses by itself loses nothing, and no record is delayed on its way out.
+- While a router has calls for single items, streams get a sixteenth of its cores, in turns by key and table.
+- A reply from a node has at most 128 KiB, since it holds up what is behind it on that connection.
