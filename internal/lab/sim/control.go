@@ -203,6 +203,7 @@ func (c *control) send(m *machine, commands []controller.Command) {
 	ops := make([]*wire.AdminOp, len(commands))
 	for i, command := range commands {
 		ops[i] = command.Op.CloneVT()
+		w.histories.shorten(ops[i])
 	}
 	var results []*wire.AdminResult
 	w.call(c.host, m.host, callTimeout, func(answer func(bytes int)) {

@@ -17,7 +17,7 @@ import (
 
 // checkEnding waits for the cluster to be whole, reads everything back, and looks inside.
 func (w *world) checkEnding() {
-	if !w.await(Recovers, w.unsettled) || !w.readBack() || !w.bank.checkEnding() || !w.guilds.checkEnding() || !w.consumers.checkEnding() {
+	if !w.await(Recovers, w.unsettled) || !w.readBack() || !w.bank.checkEnding() || !w.guilds.checkEnding() || !w.consumers.checkEnding() || !w.histories.checkEnding() {
 		return
 	}
 	w.control.restrained = true // it may have many partitions still to spread, and a group that is being moved is not idle
@@ -188,7 +188,7 @@ func (w *world) compareReplicas(desc *wire.Descriptor) {
 	var first []string
 	for i, member := range desc.Members {
 		var pairs []string
-		w.machine(member.Address).disk.View(partition.Spans(&wire.PartitionState{Desc: desc})).Each(func(key, value []byte) bool {
+		w.machine(member.Address).disk.View(partition.Spans(&wire.PartitionState{Desc: desc, History: new(wire.HistoryState)})).Each(func(key, value []byte) bool {
 			pairs = append(pairs, string(key), string(value))
 			return true
 		})

@@ -80,10 +80,11 @@ type watchedDisk struct {
 }
 
 func (d watchedDisk) NewBatch() store.Batch {
+	b := d.p.w.histories.around(d.Engine.NewBatch())
 	if d.p.w.guilds == nil {
-		return d.Engine.NewBatch()
+		return b
 	}
-	return watchedBatch{d.Engine.NewBatch(), d.p}
+	return watchedBatch{b, d.p}
 }
 
 type watchedBatch struct {

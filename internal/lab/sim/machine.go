@@ -32,6 +32,7 @@ type machine struct {
 	stall     time.Duration // how long a shard may take to get round to its work
 	itemCache int
 	fullness  wire.Fullness
+	crowded   bool // it has no room for any history
 	logLimits replica.LogLimits
 	receiving []time.Duration // when each of its slow snapshots will end
 

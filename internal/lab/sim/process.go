@@ -62,8 +62,8 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, Backlogs: &p.backlogs, LogLimits: m.logLimits,
 			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
-			Nodes: func() []string { return m.allNodes },
-			Rand:  rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler), Background: snapshotRate(self),
+			Nodes: func() []string { return m.allNodes }, HistoryRoom: func() int64 { return w.histories.room(m) },
+			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler), Background: snapshotRate(self),
 		})
 	}
 	p.tellConditions()
@@ -200,7 +200,7 @@ func (p *process) gap() time.Duration { return p.congestion.Gap(p.now(), p.track
 func (p *process) offer(req *wire.Request, reply func(*wire.Reply, queue.Flow)) {
 	k := p.workerOf(req.Table)
 	p.owed++
-	for _, q := range k.requests.Offer(intake.Request{Request: req, From: &debt{p, reply, req.Heat > 0 && p.w.floods}, Arrived: p.now()}) {
+	for _, q := range k.requests.Offer(intake.Request{Request: req, From: &debt{p, req, reply, req.Heat > 0 && p.w.floods}, Arrived: p.now()}) {
 		q.Refuse()
 	}
 	k.wake()
@@ -209,6 +209,7 @@ func (p *process) offer(req *wire.Request, reply func(*wire.Reply, queue.Flow)) 
 // A debt is a reply that a process owes, and the shard.Client that takes it.
 type debt struct {
 	process  *process
+	req      *wire.Request
 	reply    func(*wire.Reply, queue.Flow) // nil once it is paid
 	flooding bool                          // its key floods, and its router knew that
 }
@@ -222,6 +223,7 @@ func (d *debt) Reply(r *wire.Reply, flow queue.Flow) {
 	if r.Refusal == wire.Refusal_HOT_KEY && d.flooding && !flow.Hot {
 		p.w.breach(HotKeysYield, "%s queued its refusal as ordinary", p.self.Address)
 	}
+	p.w.histories.replied(d.req, r)
 	d.reply = nil
 	p.owed--
 	reply(r, flow)

@@ -100,8 +100,9 @@ type world struct {
 	bank      *bank   // nil unless there are transactions
 	guilds    *guilds // nil unless a table has global indexes
 
-	consumers *consumers // nil unless tables have streams
-	seals     *sealWatch // nil unless there are planned reboots
+	histories *historyWatch // nil unless tables have streams
+	consumers *consumers    // likewise, and keep all their records
+	seals     *sealWatch    // nil unless there are planned reboots
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
@@ -226,7 +227,7 @@ func (w *world) play() {
 		playGuilds(w)
 	}
 	if hasStreams(w.history.Seed) {
-		w.consumers = w.control.addStreams()
+		w.control.watchHistories()
 	}
 	w.meddle()
 	if comparesReplicas(w.history.Seed) {
