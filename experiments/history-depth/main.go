@@ -9,6 +9,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -29,13 +30,10 @@ var (
 	megabytes = flag.Int("mb", 900, "of items")
 	size      = flag.Int("size", 1000, "of an item")
 	history   = flag.Bool("history", false, "file a row for each write, and keep a day's: 0.86 times the items")
+	runs      = flag.Uint64("runs", 2, "of rows; a full node has 500, for 250 times the data")
 	rate      = flag.Int("rate", 20, "MB of items written a second")
 )
 
-const (
-	historyFamily = store.Family('k')
-	runs          = 2 // a full node has 500, for 250 times the data
-)
 
 var noise = make([]byte, 16<<20)
 
@@ -102,11 +100,11 @@ func main() {
 				versions[i] = clock
 				b.Set(store.Items.Key(1, i*step), value(clock))
 				if logged {
-					b.Set(historyFamily.Key(1, i*runs/n, clock), value(clock+1<<40))
+					b.Set(store.History.Key(1, i**runs/n, clock), value(clock+1<<40))
 				}
-				for run := range uint64(runs) {
+				for run := range *runs {
 					if logged && clock > day && clock%(day/24) == 0 {
-						b.DeleteLongSpan(store.Span{Start: historyFamily.Key(1, run), End: historyFamily.Key(1, run, clock-day)})
+						b.DeleteLongSpan(store.Span{Start: store.History.Key(1, run), End: store.History.Key(1, run, clock-day)})
 					}
 				}
 			}
@@ -158,6 +156,23 @@ func main() {
 		}
 		_, read1, _ := usage()
 		report += fmt.Sprintf(" %s_MB/s=%.0f %s_read=%.2f", kind, 2*user/1e6/time.Since(began).Seconds(), kind, (read1-read0)/2/user)
+	}
+	if *history { // by pages of 1 MB, as a consumer that has fallen behind does
+		check(e.Close())
+		chill(dir)
+		e = open(dir)
+		began, total := time.Now(), 0
+		for rest, page := store.Under(store.History.Key(1)), 1; page > 0; total += page {
+			page = 0
+			e.Scan(rest, false, func(k, v []byte) bool {
+				if !bytes.Equal(v, value(binary.BigEndian.Uint64(k[len(k)-8:])+1<<40)) {
+					log.Fatalf("row %x is wrong", k)
+				}
+				rest.Start, page = append(bytes.Clone(k), 0), page+len(v)
+				return page < 1<<20
+			})
+		}
+		report += fmt.Sprintf(" rows_MB/s=%.0f", float64(total)/1e6/time.Since(began).Seconds())
 	}
 	check(e.Close())
 	fmt.Println(report)
