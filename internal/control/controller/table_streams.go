@@ -41,6 +41,9 @@ func keptFor(meta *wire.Table) time.Duration {
 	return time.Duration(cmp.Or(hours, defaultStreamHours)) * time.Hour
 }
 
+// imagesFor has the views that can do with fewer than both. An old image is kept as a patch to the new.
+var imagesFor = map[wire.Stream_View]wire.Images{wire.Stream_KEYS_ONLY: wire.Images_NO_IMAGES, wire.Stream_NEW_IMAGE: wire.Images_ONLY_NEW_IMAGES}
+
 // historySettings returns what the table's partitions must know of its streams.
 func historySettings(meta *wire.Table) *wire.HistorySettings {
 	s := meta.Streams
@@ -52,7 +55,7 @@ func historySettings(meta *wire.Table) *wire.HistorySettings {
 		settings.OldestEra = s.All[0].Eras[0].Id
 	}
 	if enabled := s.Enabled(); enabled != nil {
-		settings.Shards = enabled.LastEra().Shards
+		settings.Shards, settings.Images = enabled.LastEra().Shards, imagesFor[enabled.View]
 	}
 	return settings
 }

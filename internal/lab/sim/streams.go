@@ -69,7 +69,7 @@ func (control *control) addStreams() *consumers {
 	w.history.Budgets[growingTable] = history.Budget{Read: grownBudget, Write: grownBudget}
 	w.clients.crowd(growing, keysPerTable, 20, []history.Kind{history.Append, history.Append, history.Put, history.Delete})
 	for _, t := range w.control.tables {
-		t.spec.Streams = &wire.Streams{All: []*wire.Stream{{}}}
+		t.spec.Streams = &wire.Streams{All: []*wire.Stream{{View: wire.Stream_NEW_AND_OLD_IMAGES}}}
 		if n := c.rng.IntN(4); n > 0 && t != growing {
 			t.spec.Tags[wire.StreamShardsTag] = fmt.Sprint(n)
 		}
@@ -108,7 +108,7 @@ func (c *consumers) update(update *wire.TableUpdate) (made bool) {
 
 // turn enables a table's stream, or disables it. That is refused if it is so already.
 func (c *consumers) turn(t *table, on bool) {
-	if c.discover(); c.update(&wire.TableUpdate{Name: t.name, Stream: &wire.StreamChange{Enable: on}}) && !on {
+	if c.discover(); c.update(&wire.TableUpdate{Name: t.name, Stream: &wire.StreamChange{Enable: on, View: wire.Stream_NEW_AND_OLD_IMAGES}}) && !on {
 		for _, s := range c.streams {
 			if s.table == t && s.to < 0 {
 				s.to = c.w.now

@@ -30,9 +30,11 @@ func (c *control) watchHistories() {
 	w.histories = newHistoryWatch(w, shortRetention)
 	l := laggards{&consumers{w: w, rng: rand.New(rand.NewPCG(w.history.Seed, 5))}}
 	for _, t := range c.tables {
-		t.spec.Streams, t.spec.Tags[wire.StreamShardsTag] = &wire.Streams{All: []*wire.Stream{{}}}, fmt.Sprint(1+l.rng.IntN(3))
+		view := []wire.Stream_View{wire.Stream_NEW_IMAGE, wire.Stream_NEW_AND_OLD_IMAGES}[l.rng.IntN(2)]
+		t.spec.Streams, t.spec.Tags[wire.StreamShardsTag] = &wire.Streams{All: []*wire.Stream{{View: view}}}, fmt.Sprint(1+l.rng.IntN(3))
 	}
 	l.repeat(time.Second, func() bool { l.start(); return w.now < faultsEnd })
+	l.repeat(200*ms, func() bool { l.runAhead(); return w.now < faultsEnd })
 	l.repeat(time.Second, func() bool {
 		if f := w.faults; f != nil && !f.ended && !f.single && w.history.Seed%2 == 1 && l.rng.IntN(3) == 0 {
 			for _, i := range l.rng.Perm(len(w.machines))[:1+l.rng.IntN(3)] {
@@ -65,6 +67,17 @@ func (l laggards) start() {
 	if described, _ := l.w.control.DescribeTable(t.name); t.active && described.GetStreams().Enabled() != nil {
 		era := described.Streams.Enabled().LastEra()
 		l.follow(t, polling.Iterator{Shard: polling.ShardOf(era, l.rng.Uint32N(era.Shards)), Oldest: true})
+	}
+}
+
+// runAhead puts some partition's clock ahead of all others, as wrong wall clocks would. Otherwise dates alone would keep timestamps in order.
+func (l laggards) runAhead() {
+	w, hash := l.w, l.rng.Uint64()
+	t := w.control.tables[l.rng.IntN(len(w.control.tables))]
+	if described, _ := w.control.DescribeTable(t.name); t.active && described.GetStreams().Enabled() != nil {
+		body, err := (&wire.HistoryRead{Era: described.Streams.Era, LastHash: hash, TickToUs: uint64(1000 * (w.wallMs() + 100*w.now.Milliseconds()))}).MarshalVT()
+		must(err)
+		l.send(nil, t, &wire.Request{Kind: wire.Request_HISTORY, Hash: hash, Body: body}, func(*wire.Reply) {})
 	}
 }
 

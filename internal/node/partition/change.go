@@ -16,12 +16,13 @@ type layout struct {
 	indexes      []index.Index // the local ones
 	globals      []index.Index
 	globalIDs    []uint64
-	history      bool // its writes are filed
+	history      bool        // its writes are filed
+	images       wire.Images // with these
 }
 
 func layoutOf(st *wire.PartitionState) layout {
 	indexed := st.Settings.GetIndexed()
-	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed), history: Files(st)}
+	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed), history: Files(st), images: st.History.GetImages()}
 	for _, f := range indexed.GetFeeds() {
 		l.addGlobal(indexed, f)
 	}
@@ -48,9 +49,21 @@ func (l layout) change(key item.Key, old, next row) *wire.Change {
 func (l layout) written(key item.Key, old, next row) *wire.Change {
 	c := l.change(key, old, next)
 	if l.history && !bytes.Equal(old.item, next.item) {
-		c.Records, c.Patches = 1, history.AppendPatch(nil, old.item, next.item)
+		c.Records, c.Patches = 1, l.patch(old.item, next.item)
 	}
 	return c
+}
+
+// patch leads from what a row keeps of a write's new item to what it keeps of the old.
+func (l layout) patch(old, next item.Item) []byte {
+	return history.AppendPatch(nil, imageOf(old, l.images == wire.Images_BOTH_IMAGES), imageOf(next, l.images != wire.Images_NO_IMAGES))
+}
+
+func imageOf(it item.Item, wanted bool) item.Item {
+	if wanted || len(it) == 0 {
+		return it
+	}
+	return history.Omitted
 }
 
 // copies returns about how many times a change goes over its item.

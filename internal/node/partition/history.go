@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/history"
@@ -52,17 +54,17 @@ func eraOf(st *wire.PartitionState) uint64 {
 
 func followEra(st *wire.PartitionState) {
 	if settings := st.Settings.GetHistory(); settings.GetEra() > st.History.GetEra() {
-		beginEra(st, settings.Era, settings.Shards)
+		beginEra(st, settings.Era, settings.Shards, settings.Images)
 	}
 }
 
-func beginEra(st *wire.PartitionState, era uint64, shards uint32) {
+func beginEra(st *wire.PartitionState, era uint64, shards uint32, images wire.Images) {
 	st.Fence++ // evaluations may have been making no patches
 	st.History = cmp.Or(st.History, new(wire.HistoryState))
 	for _, v := range st.History.Volumes {
 		v.Era = cmp.Or(v.Era, st.History.Era)
 	}
-	st.History.Era, st.History.Shards = era, shards
+	st.History.Era, st.History.Shards, st.History.Images = era, shards, images
 }
 
 func homeOf(hash uint64, partition keyspace.Range, shards uint32) uint64 {
@@ -74,9 +76,21 @@ func fileRow(w store.Writer, st *wire.PartitionState, row *wire.HistoryRow) {
 	h, firstUs := st.History, st.TimestampUs+1
 	st.TimestampUs += uint64(row.Records)
 	h.LatestUs = st.TimestampUs
-	key, value := run{st.Desc.Table, homeOf(row.Hash, st.Desc.Range(), h.Shards), h.Era}.key(st.TimestampUs), marshal(row)
-	w.Set(key, value)
-	volumeOfRow(st, firstUs).Bytes += int64(len(key) + len(value))
+	key := run{st.Desc.Table, homeOf(row.Hash, st.Desc.Range(), h.Shards), h.Era}.key(st.TimestampUs)
+	volumeOfRow(st, firstUs).Bytes += int64(len(key) + row.SizeVT())
+	setRow(w, key, row)
+}
+
+// setRow codes a row around its patches and its item. Those are slices of the log's entry, which the disk then needn't log again.
+func setRow(w store.Writer, key []byte, row *wire.HistoryRow) {
+	const patchesField, itemField, roomForTags = 6, 9, 16
+	patches, it := row.Patches, row.Item
+	row.Patches, row.Item = nil, nil
+	head := make([]byte, row.SizeVT(), row.SizeVT()+roomForTags)
+	_, _ = row.MarshalToSizedBufferVT(head)
+	head = protowire.AppendVarint(protowire.AppendTag(head, patchesField, protowire.BytesType), uint64(len(patches)))
+	between := protowire.AppendVarint(protowire.AppendTag(head[len(head):], itemField, protowire.BytesType), uint64(len(it)))
+	store.SetJoined(w, key, head, patches, between, it)
 }
 
 // HistoryBytes returns about how large a partition's history is. It accepts nil.
@@ -121,7 +135,7 @@ func joinHistories(left, right *wire.PartitionState) {
 	left.TimestampUs = max(left.TimestampUs, right.TimestampUs)
 	for _, sides := range [][2]*wire.PartitionState{{left, right}, {right, left}} {
 		if ours, theirs := sides[0], sides[1].History; theirs.GetEra() > ours.History.GetEra() {
-			beginEra(ours, theirs.Era, theirs.Shards)
+			beginEra(ours, theirs.Era, theirs.Shards, theirs.Images)
 		}
 	}
 	h, theirs := left.History, right.History

@@ -94,6 +94,9 @@ func (t *table) crowd(writes ...write) (states []item.Item) {
 	for p := t.at(req.Hash); ; {
 		stored, _ := p.disk.Get(Place(7, req.Hash, req.Key))
 		basis, it := BasisOf(p.state, t.now().UnixMilli()), Item{Row: stored}
+		if len(writes) > 1 {
+			basis.WillCombine()
+		}
 		var each []*wire.WriteCommand
 		states = states[:0]
 		for _, w := range writes {
@@ -262,6 +265,39 @@ func TestExpiryFilesTheItemThatItDeletes(t *testing.T) {
 	}
 	if len(records) != 5 {
 		t.Errorf("there are %d records", len(records))
+	}
+}
+
+func TestARowLeavesOutTheImagesThatNoReaderIsShown(t *testing.T) {
+	sizes := map[wire.Images]int64{}
+	for _, images := range []wire.Images{wire.Images_BOTH_IMAGES, wire.Images_ONLY_NEW_IMAGES, wire.Images_NO_IMAGES} {
+		tb, key, r := newTable(), keyOf(1, 0), rand.NewChaCha8([32]byte{})
+		tb.setTTL("ttl")
+		tb.setHistory(&wire.HistorySettings{Era: 1, Shards: 1, KeepS: 3600, Images: images})
+		states := []item.Item{nil}
+		for range 20 {
+			noise := make([]byte, 2000)
+			_, _ = r.Read(noise)
+			states = append(states, tb.crowd(put(key, item.Attribute{Name: "noise", Value: item.Binary(noise)}))...)
+		}
+		states = append(states, tb.crowd(increment(key), remove(key), increment(key), put(key, number("ttl", epoch.Unix()-1)))...)
+		tb.wait(time.Second)
+		states = append(states, nil)
+		records, _ := (&consumer{t: tb, era: 1, shards: 1}).rest()
+		if sizes[images] = HistoryBytes(tb.parts[0].state); len(records) != len(states)-1 {
+			t.Fatalf("%v has %d records of %d", images, len(records), len(states)-1)
+		}
+		shows := func(got, state item.Item, wanted bool) bool {
+			return bytes.Equal(got, state) || !wanted && len(state) > 0 && bytes.Equal(got, history.Omitted)
+		}
+		for i, r := range records {
+			if !shows(r.Old, states[i], images == wire.Images_BOTH_IMAGES) || !shows(r.New, states[i+1], images != wire.Images_NO_IMAGES) {
+				t.Errorf("%v: record %d is %+v", images, i, r)
+			}
+		}
+	}
+	if both := sizes[wire.Images_BOTH_IMAGES]; sizes[wire.Images_ONLY_NEW_IMAGES] > both*6/10 || sizes[wire.Images_NO_IMAGES] > both/20 {
+		t.Errorf("their sizes are %v", sizes)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/rpc/history"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -175,7 +174,7 @@ func (l layout) swept(at place, r row, expiry int64) *wire.SweptItem {
 func (l layout) expired(at place, r row, expiry int64) *wire.SweptItem {
 	it := l.swept(at, r, expiry)
 	if l.history {
-		it.Patches = history.AppendPatch(nil, r.item, nil)
+		it.Patches = l.patch(r.item, nil)
 	}
 	return it
 }

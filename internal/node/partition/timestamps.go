@@ -39,7 +39,8 @@ func stampWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 		if it.Change.GetRecords() == 0 || !Files(st) {
 			continue
 		}
-		row := &wire.HistoryRow{Hash: it.Hash, Key: it.Key, Records: it.Change.Records, Patches: it.Change.Patches, Item: decodeRow(it.Change.Row).item}
+		row := &wire.HistoryRow{Hash: it.Hash, Key: it.Key, Records: it.Change.Records, Patches: it.Change.Patches}
+		row.Item = imageOf(decodeRow(it.Change.Row).item, st.History.Images != wire.Images_NO_IMAGES)
 		if it.Unlock {
 			row.CommitUs = it.AfterUs
 		} else if st.TimestampUs >= first {

@@ -81,6 +81,8 @@ type quotingBatch struct {
 	key, value []byte
 }
 
+func (q *quotingBatch) SetJoined([]byte, ...[]byte) { panic("a log has no joined values") }
+
 func (q *quotingBatch) QuoteFrom(key, head, data []byte) {
 	q.key, q.value = key, slices.Concat(head, data)
 }

@@ -90,7 +90,9 @@ func (j *writeJob) handOut() {
 	l := j.l
 	st := l.g.replica.State()
 	j.Job, j.holding, j.basis = jobFor(j.items[0].calls[0], j), holdingOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
-	j.Long = j.writes > maxWritesPerJob
+	if j.Long = j.writes > maxWritesPerJob; j.combined {
+		j.basis.WillCombine()
+	}
 	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
 	j.basis.DisksFull = !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL)
 	j.basis.Backlog = l.g.table.feeder.Backlog()

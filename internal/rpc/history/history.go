@@ -51,6 +51,9 @@ type Record struct {
 	Expired  bool
 }
 
+// Omitted stands for an item that no reader of the era is shown (wire.Images). It says only that there was one, and has no attributes.
+var Omitted = item.Item{0}
+
 // ErrDamaged means that a row's patches don't fit its item.
 var ErrDamaged = errors.New("a row of the table's history is damaged")
 

@@ -23,14 +23,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Images says which states of an item its records must have. Any other may be history.Omitted.
+type Images int32
+
+const (
+	Images_BOTH_IMAGES     Images = 0
+	Images_ONLY_NEW_IMAGES Images = 1
+	Images_NO_IMAGES       Images = 2
+)
+
+// Enum value maps for Images.
+var (
+	Images_name = map[int32]string{
+		0: "BOTH_IMAGES",
+		1: "ONLY_NEW_IMAGES",
+		2: "NO_IMAGES",
+	}
+	Images_value = map[string]int32{
+		"BOTH_IMAGES":     0,
+		"ONLY_NEW_IMAGES": 1,
+		"NO_IMAGES":       2,
+	}
+)
+
+func (x Images) Enum() *Images {
+	p := new(Images)
+	*p = x
+	return p
+}
+
+func (x Images) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Images) Descriptor() protoreflect.EnumDescriptor {
+	return file_history_proto_enumTypes[0].Descriptor()
+}
+
+func (Images) Type() protoreflect.EnumType {
+	return &file_history_proto_enumTypes[0]
+}
+
+func (x Images) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Images.Descriptor instead.
+func (Images) EnumDescriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{0}
+}
+
 // HistorySettings say what history a table's partitions keep. Once a table has had them, all its later settings do.
 type HistorySettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the settings that last began, ended or resharded the history. A partition never returns to an earlier era.
 	Era           uint64 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Shards        uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`                        // equal ranges of hashes, fixed for the era; zero if nothing is filed in it
-	KeepS         uint32 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`             // the retention, for the rows of every era
-	OldestEra     uint64 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // nobody reads an earlier one any more, so their rows go at once
+	Shards        uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`                         // equal ranges of hashes, fixed for the era; zero if nothing is filed in it
+	KeepS         uint32 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`              // the retention, for the rows of every era
+	OldestEra     uint64 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`  // nobody reads an earlier one any more, so their rows go at once
+	Images        Images `protobuf:"varint,5,opt,name=images,proto3,enum=heatsink.v1.Images" json:"images,omitempty"` // fixed for the era
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,15 +144,23 @@ func (x *HistorySettings) GetOldestEra() uint64 {
 	return 0
 }
 
+func (x *HistorySettings) GetImages() Images {
+	if x != nil {
+		return x.Images
+	}
+	return Images_BOTH_IMAGES
+}
+
 // HistoryState is a part of PartitionState.
 type HistoryState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // in which rows are filed now
 	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	OldestEra     uint64                 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // no row or mark is of an earlier one
-	LatestUs      uint64                 `protobuf:"varint,4,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`    // no row or mark is later
-	Volumes       []*HistoryVolume       `protobuf:"bytes,5,rep,name=volumes,proto3" json:"volumes,omitempty"`                       // in the order of their latest_ms
-	TrimmedMs     uint64                 `protobuf:"varint,6,opt,name=trimmed_ms,json=trimmedMs,proto3" json:"trimmed_ms,omitempty"` // by the partition's clock: no mark has been made since
+	OldestEra     uint64                 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`  // no row or mark is of an earlier one
+	LatestUs      uint64                 `protobuf:"varint,4,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`     // no row or mark is later
+	Volumes       []*HistoryVolume       `protobuf:"bytes,5,rep,name=volumes,proto3" json:"volumes,omitempty"`                        // in the order of their latest_ms
+	Images        Images                 `protobuf:"varint,7,opt,name=images,proto3,enum=heatsink.v1.Images" json:"images,omitempty"` // of its era
+	TrimmedMs     uint64                 `protobuf:"varint,6,opt,name=trimmed_ms,json=trimmedMs,proto3" json:"trimmed_ms,omitempty"`  // by the partition's clock: no mark has been made since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +228,13 @@ func (x *HistoryState) GetVolumes() []*HistoryVolume {
 		return x.Volumes
 	}
 	return nil
+}
+
+func (x *HistoryState) GetImages() Images {
+	if x != nil {
+		return x.Images
+	}
+	return Images_BOTH_IMAGES
 }
 
 func (x *HistoryState) GetTrimmedMs() uint64 {
@@ -690,20 +756,22 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\vheatsink.v1\"q\n" +
+	"\rhistory.proto\x12\vheatsink.v1\"\x9e\x01\n" +
 	"\x0fHistorySettings\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x15\n" +
 	"\x06keep_s\x18\x03 \x01(\rR\x05keepS\x12\x1d\n" +
 	"\n" +
-	"oldest_era\x18\x04 \x01(\x04R\toldestEra\"\xc9\x01\n" +
+	"oldest_era\x18\x04 \x01(\x04R\toldestEra\x12+\n" +
+	"\x06images\x18\x05 \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\"\xf6\x01\n" +
 	"\fHistoryState\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12\x1b\n" +
 	"\tlatest_us\x18\x04 \x01(\x04R\blatestUs\x124\n" +
-	"\avolumes\x18\x05 \x03(\v2\x1a.heatsink.v1.HistoryVolumeR\avolumes\x12\x1d\n" +
+	"\avolumes\x18\x05 \x03(\v2\x1a.heatsink.v1.HistoryVolumeR\avolumes\x12+\n" +
+	"\x06images\x18\a \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x12\x1d\n" +
 	"\n" +
 	"trimmed_ms\x18\x06 \x01(\x04R\ttrimmedMs\"o\n" +
 	"\rHistoryVolume\x12\x19\n" +
@@ -754,7 +822,11 @@ const file_history_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1d\n" +
 	"\n" +
 	"through_us\x18\x03 \x01(\x04R\tthroughUs\x12\x1a\n" +
-	"\bunmarked\x18\x04 \x01(\bR\bunmarkedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\bunmarked\x18\x04 \x01(\bR\bunmarked*=\n" +
+	"\x06Images\x12\x0f\n" +
+	"\vBOTH_IMAGES\x10\x00\x12\x13\n" +
+	"\x0fONLY_NEW_IMAGES\x10\x01\x12\r\n" +
+	"\tNO_IMAGES\x10\x02B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once
@@ -768,26 +840,30 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
+var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_history_proto_goTypes = []any{
-	(*HistorySettings)(nil), // 0: heatsink.v1.HistorySettings
-	(*HistoryState)(nil),    // 1: heatsink.v1.HistoryState
-	(*HistoryVolume)(nil),   // 2: heatsink.v1.HistoryVolume
-	(*HistoryRow)(nil),      // 3: heatsink.v1.HistoryRow
-	(*HistoryRead)(nil),     // 4: heatsink.v1.HistoryRead
-	(*HistoryResult)(nil),   // 5: heatsink.v1.HistoryResult
-	(*TrimStep)(nil),        // 6: heatsink.v1.TrimStep
-	(*TrimStep_Run)(nil),    // 7: heatsink.v1.TrimStep.Run
+	(Images)(0),             // 0: heatsink.v1.Images
+	(*HistorySettings)(nil), // 1: heatsink.v1.HistorySettings
+	(*HistoryState)(nil),    // 2: heatsink.v1.HistoryState
+	(*HistoryVolume)(nil),   // 3: heatsink.v1.HistoryVolume
+	(*HistoryRow)(nil),      // 4: heatsink.v1.HistoryRow
+	(*HistoryRead)(nil),     // 5: heatsink.v1.HistoryRead
+	(*HistoryResult)(nil),   // 6: heatsink.v1.HistoryResult
+	(*TrimStep)(nil),        // 7: heatsink.v1.TrimStep
+	(*TrimStep_Run)(nil),    // 8: heatsink.v1.TrimStep.Run
 }
 var file_history_proto_depIdxs = []int32{
-	2, // 0: heatsink.v1.HistoryState.volumes:type_name -> heatsink.v1.HistoryVolume
-	3, // 1: heatsink.v1.HistoryResult.rows:type_name -> heatsink.v1.HistoryRow
-	7, // 2: heatsink.v1.TrimStep.runs:type_name -> heatsink.v1.TrimStep.Run
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 0: heatsink.v1.HistorySettings.images:type_name -> heatsink.v1.Images
+	3, // 1: heatsink.v1.HistoryState.volumes:type_name -> heatsink.v1.HistoryVolume
+	0, // 2: heatsink.v1.HistoryState.images:type_name -> heatsink.v1.Images
+	4, // 3: heatsink.v1.HistoryResult.rows:type_name -> heatsink.v1.HistoryRow
+	8, // 4: heatsink.v1.TrimStep.runs:type_name -> heatsink.v1.TrimStep.Run
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -800,13 +876,14 @@ func file_history_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_history_proto_goTypes,
 		DependencyIndexes: file_history_proto_depIdxs,
+		EnumInfos:         file_history_proto_enumTypes,
 		MessageInfos:      file_history_proto_msgTypes,
 	}.Build()
 	File_history_proto = out.File

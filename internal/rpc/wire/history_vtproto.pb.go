@@ -29,6 +29,7 @@ func (m *HistorySettings) CloneVT() *HistorySettings {
 	r.Shards = m.Shards
 	r.KeepS = m.KeepS
 	r.OldestEra = m.OldestEra
+	r.Images = m.Images
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -49,6 +50,7 @@ func (m *HistoryState) CloneVT() *HistoryState {
 	r.Shards = m.Shards
 	r.OldestEra = m.OldestEra
 	r.LatestUs = m.LatestUs
+	r.Images = m.Images
 	r.TrimmedMs = m.TrimmedMs
 	if rhs := m.Volumes; rhs != nil {
 		tmpContainer := make([]*HistoryVolume, len(rhs))
@@ -241,6 +243,9 @@ func (this *HistorySettings) EqualVT(that *HistorySettings) bool {
 	if this.OldestEra != that.OldestEra {
 		return false
 	}
+	if this.Images != that.Images {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -287,6 +292,9 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 		}
 	}
 	if this.TrimmedMs != that.TrimmedMs {
+		return false
+	}
+	if this.Images != that.Images {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -558,6 +566,11 @@ func (m *HistorySettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Images != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Images))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.OldestEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
 		i--
@@ -610,6 +623,11 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Images != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Images))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.TrimmedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedMs))
@@ -1094,6 +1112,9 @@ func (m *HistorySettings) SizeVT() (n int) {
 	if m.OldestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
 	}
+	if m.Images != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1124,6 +1145,9 @@ func (m *HistoryState) SizeVT() (n int) {
 	}
 	if m.TrimmedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimmedMs))
+	}
+	if m.Images != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1408,6 +1432,25 @@ func (m *HistorySettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
+			}
+			m.Images = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Images |= Images(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1584,6 +1627,25 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrimmedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
+			}
+			m.Images = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Images |= Images(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2703,6 +2765,25 @@ func (m *HistorySettings) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
+			}
+			m.Images = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Images |= Images(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2879,6 +2960,25 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrimmedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
+			}
+			m.Images = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Images |= Images(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

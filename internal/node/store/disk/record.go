@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/ring"
@@ -107,6 +108,17 @@ type citations struct {
 func (c *citations) QuoteFrom(key, head, data []byte) {
 	sum := crc32.Update(crc32.Checksum(head, castagnoli), castagnoli, data)
 	c.from, c.data = source{entryKeyAt(key), uint32(len(head) + len(data)), sum}, data
+}
+
+// SetJoined implements store.Quoter.
+func (b *batch) SetJoined(key []byte, parts ...[]byte) {
+	value := slices.Concat(parts...)
+	b.Set(key, value)
+	end := b.writes.Len() - len(value)
+	for _, part := range parts {
+		end += len(part)
+		b.citations.note(part, end)
+	}
 }
 
 // note is called for each value that is set, with its end in the batch.
