@@ -100,7 +100,7 @@ func main() {
 				versions[i] = clock
 				b.Set(store.Items.Key(1, i*step), value(clock))
 				if logged {
-					b.Set(store.History.Key(1, i**runs/n, clock), value(clock+1<<40))
+					store.SetJoined(b, store.History.Key(1, i**runs/n, clock), value(clock+1<<40))
 				}
 				for run := range *runs {
 					if logged && clock > day && clock%(day/24) == 0 {

@@ -114,6 +114,9 @@ func (c *citations) QuoteFrom(key, head, data []byte) {
 func (b *batch) SetJoined(key []byte, parts ...[]byte) {
 	value := slices.Concat(parts...)
 	b.Set(key, value)
+	if f := &b.engine.rows; allRows.Contains(key) && !f.filed.Load() {
+		f.filed.Store(true)
+	}
 	end := b.writes.Len() - len(value)
 	for _, part := range parts {
 		end += len(part)

@@ -27,7 +27,7 @@ type stripes struct {
 	open   atomic.Bool // Pebble also flushes as it opens, before the engine has it
 }
 
-// policy is Pebble's SpanPolicyFunc. It returns where a file that begins with the key must end, or nil.
+// policy returns where a file that begins with the key must end, or nil.
 func (s *stripes) policy(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	e := s.engine
 	if !s.open.Load() || !e.room.nearlyFull() || e.room.last == 0 {
