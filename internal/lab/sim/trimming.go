@@ -70,12 +70,12 @@ func (l laggards) start() {
 	}
 }
 
-// runAhead puts some partition's clock ahead of all others, as wrong wall clocks would. Otherwise dates alone would keep timestamps in order.
+// runAhead puts some partition's clock ahead, as wrong wall clocks would. Otherwise dates alone would keep timestamps in order.
 func (l laggards) runAhead() {
 	w, hash := l.w, l.rng.Uint64()
 	t := w.control.tables[l.rng.IntN(len(w.control.tables))]
 	if described, _ := w.control.DescribeTable(t.name); t.active && described.GetStreams().Enabled() != nil {
-		body, err := (&wire.HistoryRead{Era: described.Streams.Era, LastHash: hash, TickToUs: uint64(1000 * (w.wallMs() + 100*w.now.Milliseconds()))}).MarshalVT()
+		body, err := (&wire.HistoryRead{Era: described.Streams.Era, LastHash: hash, TickToUs: uint64(1000 * (w.wallMs() + l.upTo(shortRetention/2).Milliseconds()))}).MarshalVT()
 		must(err)
 		l.send(nil, t, &wire.Request{Kind: wire.Request_HISTORY, Hash: hash, Body: body}, func(*wire.Reply) {})
 	}

@@ -14,12 +14,18 @@ import (
 // wall clocks were. The state lists a few volumes, each with the time by which its rows were filed. Once that is the retention ago, a
 // sweep deletes from each run what is earlier than all the other volumes.
 //
+// It also waits until the rows' timestamps are that old, by a date that has surely passed. Readers go on from the last record that is
+// gone. If this partition's timestamps had been ahead of its shard's others, they would pass over records that are still young.
+//
 // The last row that a run loses leaves a mark: an empty value under its key. So a reader that begins before a
 // record which is gone meets a mark, and no other reader does.
 const (
 	// Rows outlast their retention by up to one part in so many. The state is stored after every batch of entries, so it must stay small.
 	volumesInRetention = 8
 	maxVolumes         = volumesInRetention + 4
+
+	// MaxDateLeadMs is how far a command's date may be beyond one that has surely passed. No row waits longer for its timestamp to age.
+	MaxDateLeadMs = 24 * 60 * 60 * 1000
 )
 
 func retentionMs(st *wire.PartitionState) uint64 {
@@ -35,7 +41,7 @@ func volumeOfRow(st *wire.PartitionState, firstUs uint64) *wire.HistoryVolume {
 		h.Volumes = append(h.Volumes, &wire.HistoryVolume{FirstUs: firstUs})
 	}
 	open := h.Volumes[len(h.Volumes)-1]
-	open.LatestMs = st.ClockMs
+	open.LatestMs, open.LastUs = st.ClockMs, st.TimestampUs
 	return open
 }
 
@@ -50,7 +56,7 @@ func boundVolumes(h *wire.HistoryState) {
 			}
 		}
 		older, newer := h.Volumes[at], h.Volumes[at+1]
-		newer.FirstUs, newer.Bytes = min(older.FirstUs, newer.FirstUs), older.Bytes+newer.Bytes
+		newer.FirstUs, newer.LastUs, newer.Bytes = min(older.FirstUs, newer.FirstUs), max(older.LastUs, newer.LastUs), older.Bytes+newer.Bytes
 		if newer.Era = max(cmp.Or(older.Era, h.Era), cmp.Or(newer.Era, h.Era)); newer.Era == h.Era {
 			newer.Era = 0
 		}
@@ -63,28 +69,30 @@ func oldestEraOf(st *wire.PartitionState) uint64 {
 	return max(st.History.GetOldestEra(), min(st.Settings.GetHistory().GetOldestEra(), eraOf(st)))
 }
 
-// untilTrim returns how long it is until some rows may go, if there are any.
-func untilTrim(st *wire.PartitionState, clockMs uint64) (ms int64, ok bool) {
-	switch h := st.History; {
-	case h != nil && oldestEraOf(st) > h.OldestEra:
+// untilTrim returns how long it is until some rows may go, if there are any. Its times are those of NextStep.
+func untilTrim(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64, ok bool) {
+	h, keepMs := st.History, retentionMs(st)
+	if h != nil && oldestEraOf(st) > h.OldestEra {
 		return 0, true
-	case len(h.GetVolumes()) == 0:
-		return 0, false
-	default:
-		// Time that no entry records is lost with the leader. So an idle partition logs a sweep for each volume's worth.
-		due := min(h.Volumes[0].LatestMs+retentionMs(st)+1, st.ClockMs+retentionMs(st)/volumesInRetention)
-		return int64(due - clockMs), true
 	}
+	// Time that no entry records is lost with the leader. So an idle partition logs a sweep for each volume's worth.
+	ms = int64(st.ClockMs + keepMs/volumesInRetention - clockMs)
+	for _, v := range h.GetVolumes() {
+		byClock, byDate := int64(v.LatestMs+keepMs+1-clockMs), int64(v.LastUs/1000+keepMs+1)-wallMs
+		ms = min(ms, max(byClock, min(byDate, byClock+MaxDateLeadMs)))
+	}
+	return ms, len(h.GetVolumes()) > 0
 }
 
 func trims(step *wire.TrimStep, h *wire.HistoryState, v *wire.HistoryVolume) bool {
-	return v.LatestMs < step.BeforeMs || cmp.Or(v.Era, h.Era) < step.OldestEra
+	return v.LatestMs < step.BeforeMs && v.LastUs < step.BeforeUs || v.LatestMs+MaxDateLeadMs < step.BeforeMs || cmp.Or(v.Era, h.Era) < step.OldestEra
 }
 
 // planTrim reads two keys of each run.
-func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64) *wire.TrimStep {
+func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64, wallMs int64) *wire.TrimStep {
 	h, throughUs := st.History, st.TimestampUs
-	step := &wire.TrimStep{BeforeMs: clockMs - min(clockMs, retentionMs(st)), OldestEra: oldestEraOf(st)}
+	ago := func(ms uint64) uint64 { return ms - min(ms, retentionMs(st)) }
+	step := &wire.TrimStep{BeforeMs: ago(clockMs), BeforeUs: 1000 * ago(uint64(wallMs)), OldestEra: oldestEraOf(st)}
 	due := step.OldestEra > h.OldestEra
 	for _, v := range h.Volumes {
 		if trims(step, h, v) {

@@ -43,14 +43,14 @@ func NextStep(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (s
 }
 
 // Forget returns a step that only lets old request IDs and history go, or nil if none are old enough. It adds next to nothing to a disk.
-func Forget(st *wire.PartitionState, clockMs uint64) *Step {
+func Forget(st *wire.PartitionState, clockMs uint64, wallMs int64) *Step {
 	due := func(v *wire.Dedup_Volume) bool { return v.KeepUntilMs != 0 && clockMs >= v.KeepUntilMs }
-	if wait, ok := untilTrim(st, clockMs); (!ok || wait > 0) && !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
+	if wait, ok := untilTrim(st, clockMs, wallMs); (!ok || wait > 0) && !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
 		return nil
 	}
 	state := st.CloneVT()
 	state.Census, state.Expiry = nil, nil
-	return &Step{state: state, clockMs: clockMs, written: writtenItems{}}
+	return &Step{state: state, clockMs: clockMs, wallMs: wallMs, written: writtenItems{}}
 }
 
 // untilSweep returns how long it is until a sweep would do something, if one ever would.
@@ -69,7 +69,7 @@ func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 			ms = min(ms, int64(volume.LatestMs+denialLifeMs-clockMs))
 		}
 	}
-	if wait, ok := untilTrim(st, clockMs); ok {
+	if wait, ok := untilTrim(st, clockMs, wallMs); ok {
 		ms = min(ms, wait)
 	}
 	if st.Census != nil {
@@ -110,8 +110,8 @@ func (s *Step) Read(disk store.Reader) {
 		s.pass = &passStep{wallMs: s.wallMs, guessMs: s.guessMs, hiddenIn: hiddenIn(st.Cuts, nil)}
 		s.pass.read(disk, st, s.layout)
 	}
-	if wait, ok := untilTrim(st, s.clockMs); ok && wait <= 0 {
-		s.trim = planTrim(disk, st, s.clockMs)
+	if wait, ok := untilTrim(st, s.clockMs, s.wallMs); ok && wait <= 0 {
+		s.trim = planTrim(disk, st, s.clockMs, s.wallMs)
 	}
 }
 

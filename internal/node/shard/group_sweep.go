@@ -46,7 +46,7 @@ func (s *sweep) forget() {
 		return
 	}
 	r := s.l.g.replica
-	if s.step = partition.Forget(r.State(), r.AsLeader().Clock(s.l.s.now)); s.step != nil {
+	if s.step = partition.Forget(r.State(), r.AsLeader().Clock(s.l.s.now), s.l.s.host.passedDate(r.State().Desc)); s.step != nil {
 		s.begin()
 	}
 }

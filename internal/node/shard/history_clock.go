@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// A date is at most so far beyond one that has surely passed. Timestamps never fall, so a wild one would stay.
-	maxDateLead = 24 * time.Hour
 	// A timestamp must fit the 16 digits of a sequence number, and have room to count on.
 	latestDateUs, latestTimestampUs = 9e15, 9.9e15
 	// tickGap bounds what readers can make a partition log. A record that waits for a tick must still be read within a tenth of a second.
@@ -33,14 +31,15 @@ func date(g *group, commands ...*wire.Command) {
 	}
 }
 
-// dateOf returns the group's best guess, in microseconds. While no date is known to have passed, the last timestamp stands in for one.
+// dateOf returns the group's best guess, in microseconds. Timestamps never fall, so a wild one would stay, and the guess is held near
+// a date that has surely passed. While none is known, the last timestamp stands in for one.
 func dateOf(h *host, st *wire.PartitionState) uint64 {
 	ms, passed := h.wallClock(st.Desc), h.passedDate(st.Desc)
 	if passed == 0 {
 		passed = int64(st.TimestampUs / 1000)
 	}
 	if passed != 0 {
-		ms = min(max(ms, passed), passed+maxDateLead.Milliseconds())
+		ms = min(max(ms, passed), passed+partition.MaxDateLeadMs)
 	}
 	return uint64(max(1, min(ms, latestDateUs/1000)*1000))
 }

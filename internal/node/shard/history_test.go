@@ -167,10 +167,14 @@ func TestTimestampsAndRetentionOutlastClocksThatJump(t *testing.T) {
 		st.run(15 * time.Second)
 	}
 	result, records := st.filed(0)
-	if len(records) != 3 || !records[1].After(records[0].Position) || result.ClockUs > uint64((st.now+maxDateLead).Microseconds()) {
+	if len(records) != 3 || !records[1].After(records[0].Position) || result.ClockUs > 1000*uint64(st.now.Milliseconds()+partition.MaxDateLeadMs) {
 		t.Fatalf("the history is %v", result)
 	}
-	st.run(time.Minute)
+	st.run(2 * time.Minute)
+	if result, _ = st.filed(0); len(result.Rows) != 3 {
+		t.Fatalf("while its timestamps are still ahead of other partitions', it is %v", result)
+	}
+	st.run(24 * time.Hour)
 	if result, _ = st.filed(0); result.TrimmedUs != records[2].TimestampUs {
 		t.Errorf("after its retention it is %v", result)
 	}
@@ -234,7 +238,7 @@ func TestAHistoryThatFillsMostDisksStopsItsWritesUntilItIsTrimmed(t *testing.T) 
 		t.Fatalf("a write gets %v", reply)
 	}
 	st.do(st.writeWith(func(w *wire.Write) { w.Kind, w.Update = wire.Write_DELETE, nil }))
-	st.do(historyRead(0, &wire.HistoryRead{TickToUs: 1e12}))
+	st.do(historyRead(0, &wire.HistoryRead{TickToUs: uint64(st.now.Microseconds())}))
 	if _, records := st.filed(0); len(records) != 26 || st.rowsOn("b") != 26 {
 		t.Fatalf("of 26 records there are %d, and %d on b", len(records), st.rowsOn("b"))
 	}

@@ -248,6 +248,7 @@ func (x *HistoryState) GetTrimmedMs() uint64 {
 type HistoryVolume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstUs       uint64                 `protobuf:"varint,1,opt,name=first_us,json=firstUs,proto3" json:"first_us,omitempty"`    // none of them is earlier
+	LastUs        uint64                 `protobuf:"varint,5,opt,name=last_us,json=lastUs,proto3" json:"last_us,omitempty"`       // or later
 	LatestMs      uint64                 `protobuf:"varint,2,opt,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"` // by the partition's clock: none was filed later
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                       // an estimate, after a split
 	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`                           // none is of a later one; zero for the present one
@@ -288,6 +289,13 @@ func (*HistoryVolume) Descriptor() ([]byte, []int) {
 func (x *HistoryVolume) GetFirstUs() uint64 {
 	if x != nil {
 		return x.FirstUs
+	}
+	return 0
+}
+
+func (x *HistoryVolume) GetLastUs() uint64 {
+	if x != nil {
+		return x.LastUs
 	}
 	return 0
 }
@@ -624,10 +632,12 @@ func (x *HistoryResult) GetEraDropped() bool {
 
 // A TrimStep deletes old rows. It is a part of a SweepCommand.
 type TrimStep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*TrimStep_Run        `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
-	BeforeMs      uint64                 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`    // the volumes whose latest_ms is less are gone
-	OldestEra     uint64                 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // and so are those of earlier eras
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []*TrimStep_Run        `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The time and the date that were the retention ago, which tell the volumes that are gone.
+	BeforeMs      uint64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	BeforeUs      uint64 `protobuf:"varint,4,opt,name=before_us,json=beforeUs,proto3" json:"before_us,omitempty"`
+	OldestEra     uint64 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // so are those of earlier eras
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +682,13 @@ func (x *TrimStep) GetRuns() []*TrimStep_Run {
 func (x *TrimStep) GetBeforeMs() uint64 {
 	if x != nil {
 		return x.BeforeMs
+	}
+	return 0
+}
+
+func (x *TrimStep) GetBeforeUs() uint64 {
+	if x != nil {
+		return x.BeforeUs
 	}
 	return 0
 }
@@ -773,9 +790,10 @@ const file_history_proto_rawDesc = "" +
 	"\avolumes\x18\x05 \x03(\v2\x1a.heatsink.v1.HistoryVolumeR\avolumes\x12+\n" +
 	"\x06images\x18\a \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x12\x1d\n" +
 	"\n" +
-	"trimmed_ms\x18\x06 \x01(\x04R\ttrimmedMs\"o\n" +
+	"trimmed_ms\x18\x06 \x01(\x04R\ttrimmedMs\"\x88\x01\n" +
 	"\rHistoryVolume\x12\x19\n" +
-	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x1b\n" +
+	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x17\n" +
+	"\alast_us\x18\x05 \x01(\x04R\x06lastUs\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x01(\x04R\blatestMs\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\"\xe8\x01\n" +
@@ -811,10 +829,11 @@ const file_history_proto_rawDesc = "" +
 	"trimmed_us\x18\x06 \x01(\x04R\ttrimmedUs\x12!\n" +
 	"\ftrimmed_home\x18\a \x01(\x06R\vtrimmedHome\x12\x1f\n" +
 	"\vera_dropped\x18\b \x01(\bR\n" +
-	"eraDropped\"\xdd\x01\n" +
+	"eraDropped\"\xfa\x01\n" +
 	"\bTrimStep\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.heatsink.v1.TrimStep.RunR\x04runs\x12\x1b\n" +
-	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x12\x1d\n" +
+	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x12\x1b\n" +
+	"\tbefore_us\x18\x04 \x01(\x04R\bbeforeUs\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x1af\n" +
 	"\x03Run\x12\x12\n" +

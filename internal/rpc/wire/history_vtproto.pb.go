@@ -76,6 +76,7 @@ func (m *HistoryVolume) CloneVT() *HistoryVolume {
 	}
 	r := new(HistoryVolume)
 	r.FirstUs = m.FirstUs
+	r.LastUs = m.LastUs
 	r.LatestMs = m.LatestMs
 	r.Bytes = m.Bytes
 	r.Era = m.Era
@@ -206,6 +207,7 @@ func (m *TrimStep) CloneVT() *TrimStep {
 	}
 	r := new(TrimStep)
 	r.BeforeMs = m.BeforeMs
+	r.BeforeUs = m.BeforeUs
 	r.OldestEra = m.OldestEra
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*TrimStep_Run, len(rhs))
@@ -323,6 +325,9 @@ func (this *HistoryVolume) EqualVT(that *HistoryVolume) bool {
 		return false
 	}
 	if this.Era != that.Era {
+		return false
+	}
+	if this.LastUs != that.LastUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -526,6 +531,9 @@ func (this *TrimStep) EqualVT(that *TrimStep) bool {
 	if this.OldestEra != that.OldestEra {
 		return false
 	}
+	if this.BeforeUs != that.BeforeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -698,6 +706,11 @@ func (m *HistoryVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -1069,6 +1082,11 @@ func (m *TrimStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeforeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OldestEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
 		i--
@@ -1170,6 +1188,9 @@ func (m *HistoryVolume) SizeVT() (n int) {
 	}
 	if m.Era != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.LastUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1322,6 +1343,9 @@ func (m *TrimStep) SizeVT() (n int) {
 	}
 	if m.OldestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
+	}
+	if m.BeforeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1773,6 +1797,25 @@ func (m *HistoryVolume) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
+			}
+			m.LastUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2638,6 +2681,25 @@ func (m *TrimStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUs", wireType)
+			}
+			m.BeforeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3106,6 +3168,25 @@ func (m *HistoryVolume) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
+			}
+			m.LastUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3958,6 +4039,25 @@ func (m *TrimStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestEra |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUs", wireType)
+			}
+			m.BeforeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

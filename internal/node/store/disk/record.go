@@ -114,8 +114,8 @@ func (c *citations) QuoteFrom(key, head, data []byte) {
 func (b *batch) SetJoined(key []byte, parts ...[]byte) {
 	value := slices.Concat(parts...)
 	b.Set(key, value)
-	if f := &b.engine.rows; allRows.Contains(key) && !f.filed.Load() {
-		f.filed.Store(true)
+	if allRows.Contains(key) {
+		b.engine.rows.note(len(value))
 	}
 	end := b.writes.Len() - len(value)
 	for _, part := range parts {

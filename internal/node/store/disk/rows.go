@@ -26,6 +26,17 @@ var allRows = store.Under(store.History.Key())
 type rowFiles struct {
 	filed   atomic.Bool // in this run. Otherwise no file is cut short for their sake
 	current atomic.Bool // the job that began last has only rows
+	rewrite atomic.Bool // and is to separate the small ones
+
+	small, all atomic.Int64 // bytes of rows, most of them filed since the last compaction of the top level
+}
+
+// note takes a row that is being filed.
+func (f *rowFiles) note(bytes int) {
+	f.filed.Store(true)
+	if f.all.Add(int64(bytes)); bytes >= minSeparatedRow && bytes < minSeparated {
+		f.small.Add(int64(bytes))
+	}
 }
 
 // limit returns where a file that begins with the key must end, given where it otherwise would. Nil is no limit.
@@ -47,6 +58,16 @@ func (f *rowFiles) compactionBegins(info pebble.CompactionInfo) {
 			onlyRows = onlyRows && allRows.Contains(t.Smallest.UserKey) && bytes.Compare(t.Largest.UserKey, allRows.End) <= 0
 		}
 	}
+	rewrite := false
+	if onlyRows && len(info.Input) > 0 && info.Input[0].Level == 0 {
+		// A flush leaves small rows in its tables, where every level would write them again. To take them out, all must be written once more.
+		const smallShare = 3
+		small, all := f.small.Load(), f.all.Load()
+		rewrite = smallShare*small > all
+		f.small.Add(-small / 2)
+		f.all.Add(-all / 2)
+	}
+	f.rewrite.Store(rewrite)
 	f.current.Store(onlyRows)
 }
 
@@ -55,6 +76,9 @@ func (e blobs) separationPolicy() pebble.ValueSeparationPolicy {
 	policy := e.room.separationPolicy()
 	if e.rows.current.Load() {
 		policy.MinimumSize, policy.MaxBlobReferenceDepth = minSeparatedRow, math.MaxInt32
+		if e.rows.rewrite.Load() {
+			policy.MaxBlobReferenceDepth = 0
+		}
 	}
 	return policy
 }

@@ -43,3 +43,25 @@ func TestCompactionsGatherItemsAndLeaveRowsWhereTheyAre(t *testing.T) {
 		t.Errorf("row %d is wrong", rows)
 	}
 }
+
+func TestSmallRowsLeaveTheTablesAtTheirFirstCompaction(t *testing.T) {
+	const size, each = 200, 1000
+	o := options(vfs.NewMem())
+	o.onlyAsked = true
+	e := open(t, o)
+	defer e.Close()
+	for round := range uint64(3) {
+		for flush := range uint64(2) {
+			b := e.newBatch()
+			for i := range uint64(each) {
+				b.SetJoined(store.History.Key(1, i, round, flush), make([]byte, size))
+			}
+			b.Commit()
+			e.flush(context.Background())
+		}
+		e.check(e.db.Compact(context.Background(), allRows.Start, store.History.Key(2), false))
+		if separated := e.Metrics().BlobFiles.ReferencedValueSize; separated != (round+1)*2*each*size {
+			t.Fatalf("after round %d, %d bytes are in blob files", round, separated)
+		}
+	}
+}
