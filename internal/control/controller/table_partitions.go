@@ -207,7 +207,7 @@ func (m *partitionMap) forgetLeader(p *partition) {
 }
 
 func (m *partitionMap) tellPlacement(p *partition) {
-	known := placement.Partition{Leader: p.leader(), Healthy: p.healthy, Bytes: p.bytes, Load: float64(p.load)}
+	known := placement.Partition{Leader: p.leader(), Healthy: p.healthy, Bytes: p.bytes + p.historyBytes, Load: float64(p.load)}
 	known.Changing = p.isPlaceholder() || p.route.Desc.Merge != nil
 	for _, m := range p.route.Desc.Members {
 		switch {
