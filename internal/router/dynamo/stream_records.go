@@ -17,6 +17,13 @@ const recordOverhead = 512
 
 // putPage ends the page early if its JSON grows too large, as a Query's does.
 func (r *recordsCall) putPage(page stream.Page) {
+	room := 0
+	for i := range page.Records {
+		room += recordOverhead + len(page.Records[i].Old) + len(page.Records[i].New)
+	}
+	r.http.Out = r.out
+	r.http.Reserve(room) // as a rule enough, which saves a copy at each doubling
+	r.out = r.http.Out
 	r.put(`{"Records":[`)
 	for i := range page.Records {
 		if len(r.out) >= pageJSON {
@@ -36,9 +43,6 @@ func (r *recordsCall) putPage(page stream.Page) {
 }
 
 func (r *recordsCall) putRecord(record *history.Record) {
-	r.http.Out = r.out
-	r.http.Reserve(recordOverhead)
-	r.out = r.http.Out
 	event := "MODIFY"
 	if len(record.Old) == 0 {
 		event = "INSERT"

@@ -185,7 +185,7 @@ func (p *Poll) take(asked *piece, reply *wire.Reply) error {
 		return Refused{reply}
 	}
 	result := new(wire.HistoryResult)
-	if result.UnmarshalVT(reply.Body) != nil || !asked.hashes.Contains(result.LastHash) {
+	if result.UnmarshalVTUnsafe(reply.Body) != nil || !asked.hashes.Contains(result.LastHash) {
 		return errMisfit
 	}
 	if result.LastHash < asked.hashes.Last { // the partition has split
@@ -206,6 +206,7 @@ func (p *Poll) take(asked *piece, reply *wire.Reply) error {
 	} else if result.LaterEra {
 		state, through = ended, never
 	}
+	p.records = slices.Grow(p.records, len(result.Rows))
 	for _, row := range result.Rows {
 		records, err := history.Records(row)
 		if err != nil {

@@ -34,7 +34,6 @@ func split(patches []byte) (each []patch, ok bool) {
 }
 
 func (p patch) apply(from []byte) (to []byte, ok bool) {
-	to = make([]byte, 0, len(from)+len(p))
 	for len(p) > 0 {
 		var keep, drop uint64
 		for _, count := range []*uint64{&keep, &drop} {
@@ -47,6 +46,9 @@ func (p patch) apply(from []byte) (to []byte, ok bool) {
 		inserted, n := protowire.ConsumeBytes(p)
 		if n < 0 || keep > uint64(len(from)) || drop > uint64(len(from))-keep {
 			return nil, false
+		}
+		if to == nil { // only now, since most patches of a put drop nearly all
+			to = make([]byte, 0, len(from)-int(drop)+len(p))
 		}
 		to, from, p = append(append(to, from[:keep]...), inserted...), from[keep+drop:], p[n:]
 	}
