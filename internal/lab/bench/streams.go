@@ -28,6 +28,7 @@ type Streams struct {
 	Runs      int      `help:"How many runs of each part, each on a fresh table." default:"3"`
 	Shards    int      `group:"The stream" help:"Shards of the tournament's stream (default: as the budget calls for). The other parts have one." placeholder:"N"`
 	Consumers int      `group:"The stream" help:"Greedy consumers in a tournament. Every second one starts over whenever it has caught up." default:"5"`
+	Rate      float64  `group:"The stream" help:"Writes a second while lag is measured, besides the probes' 100." default:"400"`
 	Records   int      `group:"The stream" help:"Records in the backlog of one shard." default:"200000"`
 
 	Opening `embed:""`
@@ -36,6 +37,7 @@ type Streams struct {
 
 var streamsPresets = presets{
 	{lagPart, "--parts=lag", "How soon a record can be read, in a shard of many partitions of which most are idle at any moment."},
+	{"busy", "--parts=lag --rate=20000 --item-sizes=500 --ceiling=10000", "The same, while that one shard takes 20,000 writes a second."},
 	{shardPart, "--parts=shard", "How fast one consumer reads such a shard's backlog."},
 	{consumersPart, "--parts=consumers", "Tournaments without a stream, in turn with others that have one, greedy consumers and a stalled one."},
 	{"quick", "--warm-up=2s --calm=5s --surge=10s", "The same loads in 17 seconds."},
@@ -55,7 +57,7 @@ func (b *Streams) Run(ctx context.Context, cli *kong.Context, s Subject) error {
 
 func (b *Streams) check() error {
 	return cmp.Or(
-		need(min(b.Runs, b.Records, len(b.Parts)) > 0 && min(b.Shards, b.Consumers) >= 0 && b.Records < load.MaxKey, "--runs and --records must be positive, and no count negative"),
+		need(min(b.Runs, b.Records, len(b.Parts)) > 0 && b.Rate > 0 && min(b.Shards, b.Consumers) >= 0 && b.Records < load.MaxKey, "--runs, --rate and --records must be positive, and no count negative"),
 		need(b.Machines == 1, "this benchmark's load comes from one machine"), b.checkShape(),
 	)
 }
@@ -89,9 +91,9 @@ func (b *Streams) oneShard(ctx context.Context, r *rig, t *trial, budget int) er
 }
 
 func (b *Streams) playLag(ctx context.Context, r *rig, c *client.Client, name string) error {
-	const budget, rate = 2000, 400
+	budget := 1000 + int(1.5*b.Rate*unitsOf(0, b.ItemSizes...).total())
 	t := r.newTrial(name, b.surgeAt())
-	t.addStream(load.Stream{Name: ordinary, Protected: true, Players: b.Players, Sizes: b.ItemSizes, Rate: load.Level(rate)})
+	t.addStream(load.Stream{Name: ordinary, Protected: true, Players: b.Players, Sizes: b.ItemSizes, Rate: load.Level(b.Rate)})
 	if err := b.oneShard(ctx, r, t, budget); err != nil {
 		return err
 	}
@@ -141,7 +143,8 @@ func (b *Streams) judge(r *report.Report, all []*trial) {
 		partitions := len(trials[0].Maps[0].Partitions)
 		switch part {
 		case lagPart:
-			r.Describe("Lag is from a write's answer to that of the GetRecords that has it, in one shard of %v partitions, with a consumer that never pauses.", partitions)
+			r.Describe("Lag is from a write's answer to that of the GetRecords that has it, for a consumer that never pauses. One shard of %v partitions takes %v writes a second.", partitions, b.Rate)
+			checkServed(r, "All those writes are served", pooled(trials, func(t *trial) samples { return t.Samples }))
 			r.Check(fact(lagP99Fact).most() <= readableMs, "A record can be read within 100 ms at p99", "%v ms, with %v at the median and %v at most", fact(lagP99Fact), fact(lagP50Fact), fact(lagMostFact))
 			r.Figure("readable_p99_ms", fact(lagP99Fact).most())
 		case shardPart:
