@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -31,9 +32,9 @@ var (
 	size      = flag.Int("size", 1000, "of an item")
 	history   = flag.Bool("history", false, "file a row for each write, and keep a day's: 0.86 times the items")
 	runs      = flag.Uint64("runs", 2, "of rows; a full node has 500, for 250 times the data")
+	patch     = flag.Int("patch", 40, "bytes that a row has besides its item; at most the size")
 	rate      = flag.Int("rate", 20, "MB of items written a second")
 )
-
 
 var noise = make([]byte, 16<<20)
 
@@ -51,6 +52,11 @@ func open(dir string) *disk.Engine {
 
 // value can't be compressed, and follows from its version, so that scans can be checked.
 func value(version uint64) []byte { return noise[version*2654435761%uint64(len(noise)-*size):][:*size] }
+
+// row is an item, and then its patch.
+func row(version uint64) []byte {
+	return slices.Concat(value(version), value(version + 1<<40)[:*patch])
+}
 
 func usage() (written, read, cpu float64) {
 	var r syscall.Rusage
@@ -93,14 +99,26 @@ func main() {
 	write := func(count uint64, pick func(uint64) uint64, logged bool) {
 		began := time.Now()
 		for done := uint64(0); done < count; {
-			b := e.NewBatch()
-			for range min(16, count-done) {
+			// As on a node, one batch logs some entries, and the next applies them.
+			entries, b := make([][]byte, min(16, count-done)), e.NewBatch()
+			b.DeleteLongSpan(store.Span{Start: store.Log.Key(1, 1, 0), End: store.Log.Key(1, 1, clock)})
+			for j := range entries {
+				index := clock + 1 + uint64(j)
+				if entries[j] = value(index); logged {
+					entries[j] = row(index)
+				}
+				b.Set(store.Log.Key(1, 1, index), entries[j])
+			}
+			b.Commit()
+			b = e.NewBatch()
+			for _, entry := range entries {
 				i := pick(done)
 				done, clock = done+1, clock+1
 				versions[i] = clock
-				b.Set(store.Items.Key(1, i*step), value(clock))
+				b.(store.Quoter).QuoteFrom(store.Log.Key(1, 1, clock), nil, entry)
+				b.Set(store.Items.Key(1, i*step), entry[:*size])
 				if logged {
-					store.SetJoined(b, store.History.Key(1, i**runs/n, clock), value(clock+1<<40))
+					store.SetJoined(b, store.History.Key(1, i**runs/n, clock), entry[*size:], entry[:*size])
 				}
 				for run := range *runs {
 					if logged && clock > day && clock%(day/24) == 0 {
@@ -124,7 +142,7 @@ func main() {
 	write(n/2, anywhere, *history)
 	written1, _, cpu1 := usage()
 	user := float64(n/2) * float64(*size)
-	report := fmt.Sprintf("size=%d history=%v: MB/s=%.0f written=%.1f cpu_us=%.0f", *size, *history, user/1e6/time.Since(began).Seconds(), (written1-written0)/user, (cpu1-cpu0)*1e6/float64(n/2))
+	report := fmt.Sprintf("size=%d history=%v patch=%d: MB/s=%.0f written=%.1f cpu_us=%.0f", *size, *history, *patch, user/1e6/time.Since(began).Seconds(), (written1-written0)/user, (cpu1-cpu0)*1e6/float64(n/2))
 
 	items := store.Under(store.Items.Key(1))
 	for _, kind := range []string{"scan", "refill"} {
@@ -165,7 +183,7 @@ func main() {
 		for rest, page := store.Under(store.History.Key(1)), 1; page > 0; total += page {
 			page = 0
 			e.Scan(rest, false, func(k, v []byte) bool {
-				if !bytes.Equal(v, value(binary.BigEndian.Uint64(k[len(k)-8:])+1<<40)) {
+				if want := row(binary.BigEndian.Uint64(k[len(k)-8:])); !bytes.Equal(v, slices.Concat(want[*size:], want[:*size])) {
 					log.Fatalf("row %x is wrong", k)
 				}
 				rest.Start, page = append(bytes.Clone(k), 0), page+len(v)

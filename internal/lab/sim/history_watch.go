@@ -52,13 +52,6 @@ type filedRow struct {
 	logged  time.Duration
 }
 
-func newHistoryWatch(w *world, retention time.Duration) *historyWatch {
-	return &historyWatch{
-		w: w, retention: retention, eras: map[tableEra]*watchedEra{}, logged: map[string]time.Duration{},
-		commits: map[uint64]uint64{}, lastCommits: map[string]uint64{},
-	}
-}
-
 func (h *historyWatch) era(table, era uint64) *watchedEra {
 	e := h.eras[tableEra{table, era}]
 	if e == nil {

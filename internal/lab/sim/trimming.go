@@ -23,11 +23,14 @@ func trimsStreams(seed uint64) bool { return seed%1_000_000 >= trimmedSeeds }
 // watchHistories comes before the tables' creation is first tried.
 func (c *control) watchHistories() {
 	w := c.w
+	w.histories = &historyWatch{
+		w: w, retention: shortRetention, eras: map[tableEra]*watchedEra{}, logged: map[string]time.Duration{},
+		commits: map[uint64]uint64{}, lastCommits: map[string]uint64{},
+	}
 	if !trimsStreams(w.history.Seed) {
-		w.histories, w.consumers = newHistoryWatch(w, time.Hour), c.addStreams()
+		w.histories.retention, w.consumers = time.Hour, c.addStreams()
 		return
 	}
-	w.histories = newHistoryWatch(w, shortRetention)
 	l := laggards{&consumers{w: w, rng: rand.New(rand.NewPCG(w.history.Seed, 5))}}
 	for _, t := range c.tables {
 		view := []wire.Stream_View{wire.Stream_NEW_IMAGE, wire.Stream_NEW_AND_OLD_IMAGES}[l.rng.IntN(2)]
