@@ -98,3 +98,7 @@ func TestARestoreResumesAfterALostCatalog(t *testing.T) {
 func TestRestoreAllEndsAtALimit(t *testing.T) {
 	play(t, "backups/restore_all_hangs_on_a_limit.py")
 }
+
+func TestBackupsAreMadeAndRestoredInAWriteOnceBucket(t *testing.T) {
+	play(t, "backups/write_once_bucket_holds_up_backups.py")
+}

@@ -11,6 +11,7 @@
 // The summary holds the manifest's checksum, and the manifest those of the files, so damage to any
 // byte is noticed. The summary is written last and deleted first: a backup exists while it does, and has no tombstone.
 // Files get random names and never change, so a writer that is late or has been replaced can harm nothing.
+// Making a backup needs only to add objects, so it works in a write-once bucket.
 package archive
 
 import (
@@ -22,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math"
 	"regexp"
 	"slices"
@@ -66,8 +68,11 @@ type Archive struct{ bucket bucket.Bucket }
 // Open returns the archive at a location that bucket.Open takes.
 func Open(ctx context.Context, location string) (*Archive, error) {
 	b, err := bucket.Open(ctx, location)
-	return &Archive{b}, err
+	return In(b), err
 }
+
+// In returns the archive in a bucket.
+func In(b bucket.Bucket) *Archive { return &Archive{b} }
 
 func summaryName(name *wire.BackupName) string { return "tables/" + name.Table + "/" + name.Id }
 func tombstoneName(id string) string           { return "deleted/" + id }
@@ -130,19 +135,27 @@ func (a *Archive) Seal(ctx context.Context, backup *wire.Backup, segments []*wir
 
 const usedName = "USED"
 
-// MarkUsed leaves a sign that outlasts every backup.
-func (a *Archive) MarkUsed(ctx context.Context) error { return a.bucket.Put(ctx, usedName, nil) }
+// MarkUsed leaves a sign that outlasts every backup. It is written once: some stores take one write a second
+// to a name, and others keep a version of each.
+func (a *Archive) MarkUsed(ctx context.Context) error {
+	if _, err := a.bucket.Get(ctx, usedName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return a.bucket.Put(ctx, usedName, nil)
+}
 
-// Used reports whether the archive has that sign.
+// Used reports whether the archive has that sign, or a backup. A bucket's own rule may expire the sign, as its oldest object.
 func (a *Archive) Used(ctx context.Context) (bool, error) {
 	_, err := a.bucket.Get(ctx, usedName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		backups, err := a.List(ctx, "")
+		return len(backups) > 0, err
 	}
 	return err == nil, err
 }
 
-// Publish makes a sealed backup exist, and deletes the files of attempts that came to nothing.
+// Publish makes a sealed backup exist, and deletes the files of attempts that came to nothing, if the store lets it.
+// Those that stay go when the backup does.
 func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
 	manifest, err := a.Manifest(ctx, backup)
 	if err != nil {
@@ -158,7 +171,10 @@ func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
 			keep[dataName(backup.Id, file.Name)] = true
 		}
 	}
-	return a.deleteData(ctx, backup.Id, keep)
+	if err := a.deleteData(ctx, backup.Id, keep); err != nil {
+		slog.Debug("a backup keeps files that it doesn't need", "backup", backup.Id, "err", err)
+	}
+	return nil
 }
 
 // Delete removes a backup, or whatever there is of one. A control process that was deposed while it published

@@ -16,6 +16,7 @@ const transferTimeout = 2 * time.Minute
 // It is safe for concurrent use. Every call returns when its context ends, though a change may yet take effect.
 type Bucket interface {
 	// Put returns once the object is durable. Nobody sees a part of it. A full store fails with ENOSPC or EDQUOT.
+	// A write-once store fails to replace an object with other bytes, or to delete it, until its retention has passed.
 	Put(ctx context.Context, name string, data []byte) error
 	// Get fails with fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)

@@ -70,6 +70,12 @@ func (b *s3Bucket) Put(ctx context.Context, name string, data []byte) error {
 	if isFull(err) {
 		return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
 	}
+	// A write-once bucket refuses to replace an object, even with itself, as any retry of a Put asks it to.
+	if response, answered := errors.AsType[*awshttp.ResponseError](err); answered && response.HTTPStatusCode()/100 == 4 {
+		if stored, unread := b.Get(ctx, name); unread == nil && bytes.Equal(stored, data) {
+			return nil
+		}
+	}
 	return err
 }
 

@@ -156,3 +156,19 @@ func TestAFullStoreSaysSoAsAFullDiskDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteOnceBucketTakesARetryOfAPutAndNoOtherBytes(t *testing.T) {
+	b, _ := stubStore(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, "first")
+		} else {
+			refuse(w, http.StatusForbidden, "RetentionPolicyNotMet")
+		}
+	})
+	if err := b.Put(t.Context(), "a", []byte("first")); err != nil {
+		t.Errorf("the same bytes: %v", err)
+	}
+	if err := b.Put(t.Context(), "a", []byte("second")); err == nil {
+		t.Error("other bytes were taken for stored")
+	}
+}

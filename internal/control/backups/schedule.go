@@ -62,7 +62,8 @@ func ownSets(all []*wire.BackupSet, schedule uint64) []*wire.BackupSet {
 	return own
 }
 
-// expired returns which of a schedule's own sets may go, the oldest first, and the newest complete one. Age alone is not enough,
+// expired returns which of a schedule's own sets may go, and the newest complete one. The oldest come first, and last
+// those whose deletion was stopped, which would otherwise stand in the way of the rest. Age alone is not enough,
 // since clocks jump and backups fail: as many later sets must be complete as the schedule makes in the time that it keeps one.
 func (s Schedule) expired(own []*wire.BackupSet, dateMs int64) (expired []*wire.BackupSet, newest *wire.BackupSet) {
 	var covered time.Duration
@@ -74,7 +75,9 @@ func (s Schedule) expired(own []*wire.BackupSet, dateMs int64) (expired []*wire.
 		}
 	}
 	slices.Reverse(expired)
-	return expired, newest
+	begun := func(set *wire.BackupSet) bool { return set.Status == wire.BackupSet_DELETING }
+	others := slices.DeleteFunc(slices.Clone(expired), begun)
+	return append(others, slices.DeleteFunc(expired, func(set *wire.BackupSet) bool { return !begun(set) })...), newest
 }
 
 // hasOutlived holds a set for the longer of --backup-keep and the time that it records, by the date and by the count of sets since.
@@ -256,7 +259,6 @@ func (s *scheduler) retire(ctx context.Context, set, newest *wire.BackupSet, own
 	if err == nil {
 		s.reviewAt = time.Time{} // there may be more
 		delete(s.marks, set.Id)
-		delete(s.known, set.Id)
 	}
 	return err
 }

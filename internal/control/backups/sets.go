@@ -46,7 +46,7 @@ type setInHand struct {
 	members []*wire.BackupSetMember
 
 	refusedSince *time.Duration           // when a member was first refused its job. All share one wait, so that many can't add up
-	heldUpSince  map[uint64]time.Duration // by job
+	heldUpSince  map[uint64]time.Duration // by job, and under 0 for the set's own files
 }
 
 // NewSets returns the sets of a manager's store. The date is in milliseconds since 1970. Controls are the control processes' addresses.
@@ -106,18 +106,20 @@ func (s *Sets) step(ctx context.Context) error {
 		}
 		s.inHand = &setInHand{id: set.Id, status: set.Status, list: set.List, members: members}
 	}
-	var done bool
+	var done, stuck bool
 	err = s.m.change(ctx, func(c *controller.Controller, now time.Duration) error {
 		if !c.BackupSets.Current().EqualVT(set) {
 			return nil
 		}
-		s.giveUpHeldUp(c.BackupSets, now)
+		stuck = s.giveUpHeldUp(c.BackupSets, now)
 		err := s.startJobs(c.BackupSets, now, set)
 		c.BackupSets.Save(set)
 		done = int(set.Started) >= len(s.inHand.members) && len(c.BackupSets.Jobs()) == 0
 		return err
 	})
 	switch {
+	case stuck && set.Status == wire.BackupSet_DELETING && s.m.checkMounted(ctx) == nil:
+		return s.stopDeleting(ctx, set)
 	case err != nil || !done:
 		return err
 	case set.Status == wire.BackupSet_CREATING:
@@ -128,6 +130,16 @@ func (s *Sets) step(ctx context.Context) error {
 	}
 	slog.Info("a backup set has been deleted", "set", set.Id)
 	return s.save(ctx, set, nil)
+}
+
+// stopDeleting is for a store that answers, and won't delete, as a write-once bucket does within its retention.
+// Control works on one set at a time, so to go on trying would stop all later backups.
+func (s *Sets) stopDeleting(ctx context.Context, set *wire.BackupSet) error {
+	slog.Warn("the store won't delete a backup set, so what is left of it stays until it is deleted again", "set", set.Id, "why", s.HeldUp())
+	return s.m.change(ctx, func(c *controller.Controller, _ time.Duration) error {
+		c.BackupSets.StopDeleting(set)
+		return nil
+	})
 }
 
 // current returns the set that is being worked on, if any, and how many jobs it has.
@@ -176,8 +188,11 @@ func (s *Sets) takeUp(ctx context.Context, set *wire.BackupSet) ([]*wire.BackupS
 		return nil, nil
 	}
 	// Other clusters should know that it is no longer whole. But a full store has no room for that, and deleting is what makes room.
-	if err := s.m.store.PutSet(ctx, set); err != nil {
-		slog.Warn("can't mark a backup set as being deleted", "set", set.Id, "err", err)
+	// Each write would start a write-once bucket's retention afresh, so there is only one.
+	if stored, _ := s.m.store.Set(ctx, set.Id); stored.GetStatus() != wire.BackupSet_DELETING {
+		if err := s.m.store.PutSet(ctx, set); err != nil {
+			slog.Warn("can't mark a backup set as being deleted", "set", set.Id, "err", err)
+		}
 	}
 	members, err := s.m.store.Members(ctx, set)
 	if errors.Is(err, archive.ErrDamaged) {
@@ -230,21 +245,27 @@ func backupOf(member *wire.BackupSetMember) *wire.BackupName {
 	return &wire.BackupName{Table: member.Table, Id: member.Backup}
 }
 
-func (s *Sets) giveUpHeldUp(sets *controller.BackupSets, now time.Duration) {
+// giveUpHeldUp gives up the backups that have got nowhere for too long, and reports whether any of the set's work has.
+func (s *Sets) giveUpHeldUp(sets *controller.BackupSets, now time.Duration) (stuck bool) {
 	still := map[uint64]time.Duration{}
-	for _, job := range sets.Jobs() {
-		if !s.m.isStalled(job.Id) {
-			continue
-		}
-		since, known := s.inHand.heldUpSince[job.Id]
+	tooLong := func(id uint64) bool {
+		since, known := s.inHand.heldUpSince[id]
 		if !known {
 			since = now
 		}
-		if still[job.Id] = since; now-since >= patience {
+		still[id] = since
+		return now-since >= patience
+	}
+	jobs := sets.Jobs()
+	stuck = len(jobs) == 0 && s.problem.Load() != nil && tooLong(0)
+	for _, job := range jobs {
+		if s.m.isStalled(job.Id) && tooLong(job.Id) {
 			sets.GiveUp(job)
+			stuck = true
 		}
 	}
 	s.inHand.heldUpSince = still
+	return stuck
 }
 
 // publish ends a set whose jobs have all ended. The archive says what each came to, so the catalog need not.

@@ -109,6 +109,16 @@ func (b *BackupSets) Delete(now time.Duration, set *wire.BackupSet) error {
 	return nil
 }
 
+// StopDeleting ends the work on the current set if that is its deletion, and leaves the rest of it in the archive.
+func (b *BackupSets) StopDeleting(set *wire.BackupSet) {
+	if set.Status == wire.BackupSet_DELETING && b.IsCurrent(set) {
+		for _, job := range b.Jobs() {
+			b.backups.end(job)
+		}
+		b.Save(nil)
+	}
+}
+
 // GiveUp deletes a member's backup, if it is still being written.
 func (b *BackupSets) GiveUp(job *wire.BackupJob) {
 	if job.Stage == wire.BackupJob_WRITING && b.backups.current(job) {
