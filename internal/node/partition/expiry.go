@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"heatsink/internal/data/item"
@@ -14,11 +15,11 @@ import (
 // travel with their hash, so they can't be sorted by date. Instead the state knows
 // the earliest date, and nothing happens until that has come. Then a pass walks
 // the entries, deletes the items that are due, and learns the next earliest date.
+// The leader's [Calendar] lets it skip most of them.
 const (
 	never = 0
 
-	// After a pass the partition rests for each entry that it read in vain. However
-	// large it is, it then reads some 200 of those a second, and deletes that much later.
+	// After a pass the partition rests for each entry that was due and had to stay, since the next will read it again.
 	restPerEntryMs = 5
 	minRestMs      = 1000
 
@@ -92,7 +93,7 @@ func refileExpiry(w store.Writer, st *wire.PartitionState, at place, oldDate, da
 // untilPass returns how long it is until the next step of a pass over the entries, if one is to come.
 func untilPass(x *wire.Expiry, clockMs uint64, wallMs int64) (ms int64, ok bool) {
 	if len(x.GetNext()) > 0 {
-		if wallMs == 0 { // it would pass over all that is due, and then rest for each of those
+		if wallMs == 0 { // it would pass over all that is due
 			return noDateWaitMs, true
 		}
 		return 0, true
@@ -105,10 +106,11 @@ func untilPass(x *wire.Expiry, clockMs uint64, wallMs int64) (ms int64, ok bool)
 
 // A passStep is a stretch of entries being looked at.
 type passStep struct {
-	stretch
+	route
 	wire.PassStep
-	wallMs, guessMs int64  // see NextStep
-	hiddenIn        uint32 // the scopes of the cuts that are kept
+	wallMs, guessMs int64             // see NextStep
+	hiddenIn        uint32            // the scopes of the cuts that are kept
+	putOff          []*wire.SweptItem // due, but beyond what the step has work for
 }
 
 // deletes reports whether an item with this date is to go now.
@@ -117,26 +119,13 @@ func (p *passStep) deletes(date int64) bool {
 }
 
 func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layout) {
-	wallMs, guessMs := p.wallMs, p.guessMs
-	var passedBefore []uint64 // each item that is due
-	p.stretch = walk(disk, familySpan(store.Expiries, st.Desc), st.Expiry.Next, func(key, value []byte) int {
-		date := int64(binary.BigEndian.Uint64(value))
-		// The date that has surely passed may be years late, and then can't show that an item is not yet too old to delete.
-		mayBeTooOld := wallMs < dueMs(date+maxOverdue) && dueMs(date+maxOverdue) <= guessMs
-		if dueMs(date) > wallMs || mayBeTooOld {
-			p.pass(date)
-			return 0
-		}
-		p.Due = append(p.Due, &wire.SweptItem{Place: refiled(key, store.Items), Expiry: date})
-		passedBefore = append(passedBefore, p.Passed)
-		return 2 * writeWork
-	})
+	p.readEntries(disk)
 	// Only the items know their sizes. If they prove large, the rest wait for the next step.
 	work := 0
 	for i, it := range p.Due {
 		if work >= StepWork {
-			p.Due, p.next = p.Due[:i], refiled(it.Place, store.Expiries)
-			p.End, p.Passed = p.next, passedBefore[i]
+			p.Due, p.putOff = p.Due[:i:i], p.Due[i:]
+			p.stopAt(refiled(it.Place, store.Expiries))
 			break
 		}
 		// If the item itself doesn't agree that it is due, only its entry goes.
@@ -152,13 +141,48 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layo
 	}
 }
 
+func (p *passStep) readEntries(disk store.Reader) {
+	p.EarliestPassed = p.skipped
+	work := 0
+	for i := range p.visits {
+		v := &p.visits[i]
+		work += writeWork // to seek
+		read := walkOn(disk, v.Span, nil, &work, func(key, value []byte) int {
+			date := int64(binary.BigEndian.Uint64(value))
+			// The date that has surely passed may be years late, and then can't show that an item is not yet too old to delete.
+			mayBeTooOld := p.wallMs < dueMs(date+maxOverdue) && dueMs(date+maxOverdue) <= p.guessMs
+			if dueMs(date) > p.wallMs || mayBeTooOld {
+				v.keep(key, date)
+				p.pass(date)
+				return 0
+			}
+			p.Due = append(p.Due, &wire.SweptItem{Place: refiled(key, store.Items), Expiry: date})
+			return 2 * writeWork
+		})
+		if read.next != nil {
+			v.End, p.visits = read.next, p.visits[:i+1]
+			p.stopAt(read.next)
+			return
+		}
+	}
+}
+
 // pass leaves an entry for the next pass.
 func (p *passStep) pass(date int64) {
-	p.EarliestPassed, p.Passed = earlier(p.EarliestPassed, date), p.Passed+1
+	p.EarliestPassed = earlier(p.EarliestPassed, date)
+	if date != never && dueMs(date) <= p.wallMs {
+		p.Passed++
+	}
 }
 
 // command judges the items that have been written meanwhile as their writes leave them, since those come before it in the log.
-func (p *passStep) command(written writtenItems, claim func(place []byte) bool) *wire.PassStep {
+func (p *passStep) command(st *wire.PartitionState, calendar *Calendar, written writtenItems, claim func(place []byte) bool) *wire.PassStep {
+	for _, v := range p.visits {
+		calendar.learn(v, familySpan(store.Expiries, st.Desc).End)
+	}
+	for _, it := range slices.Concat(p.putOff, slices.Collect(maps.Values(written))) {
+		calendar.note(it.Place, it.Expiry)
+	}
 	p.Next, p.Due = p.next, slices.DeleteFunc(p.Due, written.has)
 	for _, it := range written.within(p.stretch, store.Expiries) {
 		if p.deletes(it.Expiry) && p.hiddenIn == 0 { // or else a backup may need its row, which the next pass will read
@@ -171,6 +195,7 @@ func (p *passStep) command(written writtenItems, claim func(place []byte) bool) 
 		if claim(it.Place) {
 			return false
 		}
+		calendar.note(it.Place, it.Expiry)
 		p.pass(it.Expiry)
 		return true
 	})

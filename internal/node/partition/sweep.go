@@ -32,7 +32,7 @@ const (
 //
 // clockMs is the partition's clock now. wallMs is a date that has surely passed, or zero if none is known.
 // guessMs is the best guess at the date, which can only spare an item.
-func NextStep(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (step *Step, again time.Duration) {
+func NextStep(st *wire.PartitionState, calendar *Calendar, clockMs uint64, wallMs, guessMs int64) (step *Step, again time.Duration) {
 	waitMs, ok := untilSweep(st, clockMs, wallMs)
 	if !ok {
 		return nil, 0
@@ -40,7 +40,11 @@ func NextStep(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (s
 	if waitMs > 0 {
 		return nil, time.Duration(waitMs) * time.Millisecond
 	}
-	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, layout: layoutOf(st), written: writtenItems{}}, 0
+	step = &Step{state: st.CloneVT(), calendar: calendar, clockMs: clockMs, layout: layoutOf(st), wallMs: wallMs, written: writtenItems{}}
+	if wait, ok := untilPass(st.Expiry, clockMs, wallMs); ok && wait <= 0 {
+		step.pass = &passStep{route: calendar.plan(st, wallMs), wallMs: wallMs, guessMs: guessMs, hiddenIn: hiddenIn(st.Cuts, nil)}
+	}
+	return step, 0
 }
 
 // Forget returns a step that only lets old request IDs and history go, or nil if none are old enough. It adds next to nothing to a disk.
@@ -91,13 +95,14 @@ type Step struct {
 	layout  layout
 	clockMs uint64
 	wallMs  int64
-	guessMs int64
 
 	census *censusStep
 	pass   *passStep
 	trim   *wire.TrimStep
 
-	written writtenItems // not for Read to touch
+	// Not for Read to touch:
+	written  writtenItems
+	calendar *Calendar
 }
 
 // Read does the slow part. It may run on any goroutine, while Wrote is called.
@@ -107,8 +112,7 @@ func (s *Step) Read(disk store.Reader) {
 		s.census = new(censusStep)
 		s.census.read(disk, st, s.layout)
 	}
-	if wait, ok := untilPass(st.Expiry, s.clockMs, s.wallMs); ok && wait <= 0 {
-		s.pass = &passStep{wallMs: s.wallMs, guessMs: s.guessMs, hiddenIn: hiddenIn(st.Cuts, nil)}
+	if s.pass != nil {
 		s.pass.read(disk, st, s.layout)
 	}
 	if wait, ok := untilTrim(st, s.clockMs); ok && wait <= 0 {
@@ -137,7 +141,7 @@ func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
 		cmd.Census = s.census.command(s.written)
 	}
 	if s.pass != nil {
-		cmd.Pass = s.pass.command(s.written, claim)
+		cmd.Pass = s.pass.command(s.state, s.calendar, s.written, claim)
 	}
 	return cmd
 }
@@ -206,22 +210,28 @@ type stretch struct {
 	next []byte // where the next step begins, or nil after the last
 }
 
+func (s *stretch) stopAt(key []byte) { s.End, s.next = key, key }
+
 // walk visits one step's worth of a span, from a position on. visit returns the work that each pair makes.
 func walk(r store.Reader, span store.Span, position []byte, visit func(key, value []byte) int) stretch {
+	return walkOn(r, span, position, new(int), visit)
+}
+
+// walkOn is walk for a step that has done some work already, to which it adds.
+func walkOn(r store.Reader, span store.Span, position []byte, work *int, visit func(key, value []byte) int) stretch {
 	if bytes.Compare(position, span.End) >= 0 { // it was inherited at a split
 		return stretch{}
 	}
 	if bytes.Compare(position, span.Start) > 0 {
 		span.Start = position
 	}
-	s, work := stretch{Span: span}, 0
+	s := stretch{Span: span}
 	r.Scan(span, false, func(key, value []byte) bool {
-		if work >= StepWork {
-			s.next = bytes.Clone(key)
-			s.End = s.next
+		if *work >= StepWork {
+			s.stopAt(bytes.Clone(key))
 			return false
 		}
-		work += visitWork + visit(key, value)
+		*work += visitWork + visit(key, value)
 		return true
 	})
 	return s

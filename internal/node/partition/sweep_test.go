@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 )
 
@@ -181,9 +180,6 @@ func TestAPassThatLosesTheDateGoesOnOnceThatIsBack(t *testing.T) {
 }
 
 func TestAnItemExpiresOnTimeAmongManyThatLast(t *testing.T) {
-	if knownbug.Fails(t, "F134", "is still there") {
-		return
-	}
 	tb := newTable()
 	tb.setTTL("ttl")
 	for i := range 6000 {

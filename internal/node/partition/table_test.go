@@ -95,12 +95,15 @@ type table struct {
 	parts   []*part
 	elapsed time.Duration
 	sweeps  int
+	scanned int // pairs, by sweeps
 }
 
 type part struct {
 	disk  *memory.Engine
 	state *wire.PartitionState
 	step  *Step // that has been read, and is yet to be logged
+
+	calendar Calendar
 }
 
 func newTable() *table {
@@ -121,6 +124,7 @@ func (p *part) apply(cmd *wire.Command) (took bool) {
 	if took = Apply(batch, p.state, cmd); !took {
 		Skipped(p.state, cmd)
 	}
+	p.calendar.Applied(p.state, cmd, took)
 	batch.Commit()
 	p.disk.Sync()
 	stored := marshal(p.state)
@@ -305,8 +309,8 @@ const stepMs = 50
 
 // beginStep reads a step if one is due. It is logged at the next look, so writes can come between.
 func (t *table) beginStep(p *part) (again time.Duration) {
-	if p.step, again = NextStep(p.state, t.clockMs(), t.now().Add(-t.passedLag).UnixMilli(), t.now().Add(t.guessLead).UnixMilli()); p.step != nil {
-		p.step.Read(p.disk)
+	if p.step, again = NextStep(p.state, &p.calendar, t.clockMs(), t.now().Add(-t.passedLag).UnixMilli(), t.now().Add(t.guessLead).UnixMilli()); p.step != nil {
+		p.step.Read(countingDisk{p.disk, &t.scanned})
 		return stepMs * time.Millisecond
 	}
 	return again

@@ -173,6 +173,7 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 	l.feeding.applied(cmd, took)
 	l.stamps.applied(cmd)
 	l.disputes.applied(cmd)
+	l.sweep.calendar.Applied(l.g.replica.State(), cmd, took)
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
 		l.maintainAt(l.s.now)

@@ -16,6 +16,8 @@ type sweep struct {
 	job Job
 	l   *leadership
 
+	calendar partition.Calendar
+
 	step    *partition.Step // from its start until it has applied
 	logged  bool
 	claimed []*itemQueue // of the items that it deletes
@@ -32,7 +34,7 @@ func (s *sweep) start() (again time.Duration) {
 	if l.g.table.feeder.Crowded() { // expiry would add to what waits for an index, so it goes on as if it didn't know the date
 		passed = 0
 	}
-	s.step, again = partition.NextStep(st, l.g.replica.AsLeader().Clock(l.s.now), passed, host.wallClock(st.Desc))
+	s.step, again = partition.NextStep(st, &s.calendar, l.g.replica.AsLeader().Clock(l.s.now), passed, host.wallClock(st.Desc))
 	if s.step != nil {
 		s.begin()
 		return maintenanceRetry
