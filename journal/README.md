@@ -38,6 +38,7 @@ wrong answers don't suffer from that. Latencies do.
 - [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
 - [baseline](baseline.md): the first version that did the job, and its figures
+- [where-the-time-goes](where-the-time-goes.md): the full size, by phase, by machine and by stage, beside the limit
 - [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
 - [figures-on-the-way-to-0.3](figures-on-the-way-to-0.3.md): later runs of each benchmark, from many commits
 - [every-call](every-call.md): each call beside its floor and beside MongoDB, and the gaps that remain
@@ -45,6 +46,8 @@ wrong answers don't suffer from that. Latencies do.
 
 **Keeping data**
 
+- [expiry-calendar](expiry-calendar.md): a leader remembers which entries are due when, in place of resting after reading them all
+- [real-stores](real-stores.md): what backups assumed of a bucket, and write-once buckets
 - [local-indexes](local-indexes.md): where entries are filed, copies against pointers, and a collection's size without a counter
 - [global-indexes](global-indexes.md): a hidden table that follows from its owner's record, and what routers may assume of it
 - [feeding-indexes](feeding-indexes.md): how changes reach a global index, why it never goes back, and who is refused when it falls behind

@@ -376,7 +376,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F69](f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | fixed |
 | [F62](f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
 | [F133](f133-a-burst-leaves-an-index-far-behind.md) | a burst of large items leaves a global index far behind | **partly open** |
-| [F134](f134-expiry-is-late-in-large-partitions.md) | expiry is late in large partitions | open |
+| [F134](f134-expiry-is-late-in-large-partitions.md) | expiry is late in large partitions | fixed |
 | [F63](f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
 | [F45](f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
 | [D251](d251-the-php-sdks-id-is-ignored.md) | the request ID of the SDK for PHP was ignored | fixed |

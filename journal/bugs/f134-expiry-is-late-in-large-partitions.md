@@ -6,6 +6,6 @@
 
 **Cause.** [Entries are sorted by hash](../time-to-live.md#finding-expired-items), so a pass reads them all, and then rests 5 ms for each that wasn't due.
 
-**It is open.** No fix has been tried. A shorter rest only moves the size at which it shows, and multiplies the background work of every partition with a time to live.
-A pass would have to skip what isn't due, for example by keeping the earliest date of each stretch of hashes. That changes the replicated state, and its splits and merges.
-`TestAnItemExpiresOnTimeAmongManyThatLast` is marked as expected to fail.
+**Fixed** by [a calendar in the leader's memory](../expiry-calendar.md), which lets a pass skip what isn't due. We had expected that to need replicated state, and it didn't.
+
+**Tests.** `TestAnItemExpiresOnTimeAmongManyThatLast`, `TestExpiryReadsInProportionToWhatExpires`.

@@ -1,11 +1,13 @@
 package importer
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"heatsink/internal/sys/secrets"
 )
@@ -15,11 +17,31 @@ type checkpoint struct {
 	TableID, Source string
 	Run             string // the key of its tag
 
-	Position int64    `json:",omitempty"` // of an export: so many of its first items are done with
-	Cursors  []cursor `json:",omitempty"` // of a copy
+	Done    spans    `json:",omitempty"` // of an export: the positions of the items that are done with
+	Cursors []cursor `json:",omitempty"` // of a copy
 
 	Items, Expiring int64 // see Outcome
 	Finished        bool  // nothing was left but to remove the tags
+}
+
+// spans are sorted, and none touches the next. Each leaves out its end.
+type spans [][2]int64
+
+func (s spans) has(position int64) bool {
+	return slices.ContainsFunc(s, func(span [2]int64) bool { return span[0] <= position && position < span[1] })
+}
+
+func (s spans) with(from, to int64) (joined spans) {
+	all := append(slices.Clone(s), [2]int64{from, to})
+	slices.SortFunc(all, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
+	for _, span := range all {
+		if last := len(joined) - 1; last >= 0 && joined[last][1] == span[0] {
+			joined[last][1] = span[1]
+		} else {
+			joined = append(joined, span)
+		}
+	}
+	return joined
 }
 
 // readCheckpoint returns an empty one if there is no such file.

@@ -41,7 +41,7 @@ func TestNoLateWriteOfAStoppedRunLands(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, folder := new(fakeCluster), t.TempDir()
-			held := loadUntilKilled(t, f, dir, folder, pastAWindow)
+			held := loadOnly(t, f, dir, folder, 0, windowItems)
 			goOn(t, f, folder)
 			wantNoneLands(t, f, held)
 		})
@@ -52,7 +52,7 @@ func TestNoLateWriteOfAStoppedRunLands(t *testing.T) {
 func TestACheckpointIsVoidOnceARunInAnotherFolderHasWritten(t *testing.T) {
 	dir, _ := writeExport(t, 2*windowItems)
 	f, folder := new(fakeCluster), t.TempDir()
-	loadUntilKilled(t, f, dir, folder, pastAWindow)
+	loadOnly(t, f, dir, folder, 0, windowItems)
 	f.minute += 60
 	held := loadUntilKilled(t, f, dir, t.TempDir(), 0)
 	loadWhole(t, f, dir, folder, 2*windowItems)

@@ -12,8 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A file holds items, one to a line, gzipped.
@@ -45,14 +48,15 @@ func Open(dir string) (*Export, error) {
 		case slices.Contains(ownFiles, entry.Name()):
 			homes = append(homes, filepath.Dir(path))
 		case strings.HasSuffix(path, ".json.gz") && !strings.HasPrefix(entry.Name(), "._"): // macOS leaves such a twin of each file in an archive
-			var f file
-			f, err = measure(path)
-			export.files, export.Bytes = append(export.files, f), export.Bytes+f.size
+			export.files = append(export.files, file{path: path})
 		case !entry.IsDir():
 			others = append(others, path)
 		}
 		return err
 	})
+	if err == nil {
+		err = export.measure()
+	}
 	slices.SortFunc(export.files, func(a, b file) int { return strings.Compare(a.path, b.path) }) // a walk takes day/x before day-2/x
 	switch homes = slices.Compact(slices.Sorted(slices.Values(homes))); {
 	case err != nil:
@@ -115,13 +119,27 @@ func (e *Export) digest() string {
 	return fmt.Sprintf("export-%x", sum.Sum(nil))
 }
 
-func measure(path string) (file, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return file{}, err
+func (e *Export) measure() error {
+	var reads errgroup.Group
+	reads.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range e.files {
+		reads.Go(e.files[i].measure)
 	}
-	defer f.Close()
+	err := reads.Wait()
+	for _, f := range e.files {
+		e.Bytes += f.size
+	}
+	return err
+}
+
+func (f *file) measure() error {
+	stored, err := os.Open(f.path)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
 	sum := md5.New()
-	size, err := io.Copy(sum, f)
-	return file{path, size, base64.StdEncoding.EncodeToString(sum.Sum(nil))}, err
+	f.size, err = io.Copy(sum, stored)
+	f.md5 = base64.StdEncoding.EncodeToString(sum.Sum(nil))
+	return err
 }

@@ -8,11 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 )
 
-// A window is the items between two checkpoints: what is held in memory, and written again after a crash.
-const windowItems, windowBytes = 5000, 16 << 20
+// windowsAtOnce are being written, each in several batches at once. So many may be written again after a crash.
+const windowsAtOnce = 8
 
 // An Import is one export on its way into one table.
 type Import struct {
@@ -54,55 +55,48 @@ func (im *Import) Run(ctx context.Context) (Outcome, error) {
 		return Outcome{}, err
 	}
 	im.Skipped.Store(d.saved.Items)
-	var position int64
-	for _, f := range im.Export.files {
-		if position, err = im.load(ctx, d, f, position, contents.replaced); err != nil {
-			return Outcome{}, d.claim.explain(ctx, fmt.Errorf("%s: %w", f.path, err))
-		}
+	if err := im.load(ctx, d, contents); errors.Is(err, errFileChanged) {
+		return Outcome{}, d.claim.explain(ctx, fmt.Errorf("%w: delete the table, and run the command again", err))
+	} else if err != nil {
+		return Outcome{}, d.claim.explain(ctx, err)
 	}
 	err = d.finish(ctx)
 	return d.outcome(), err
 }
 
-// load takes the position in the export of the file's first item, and returns that of the next file's.
-func (im *Import) load(ctx context.Context, d *destination, f file, position int64, replaced *positions) (int64, error) {
-	var window []entry
-	size := 0
-	flush := func() error {
-		if len(window) == 0 {
+// load writes in no order, which is safe because each key is written once.
+func (im *Import) load(ctx context.Context, d *destination, c contents) error {
+	var saving sync.Mutex
+	earlier := d.saved.Done
+	return im.Export.eachWindow(ctx, &im.Read, windowsAtOnce, func(ctx context.Context, w window) error {
+		first := c.firsts[w.file] + w.first
+		if first+int64(len(w.lines)) > c.firsts[w.file+1] {
+			return errFileChanged
+		} else if earlier.has(first) {
 			return nil
-		} else if err := im.send(ctx, d, window); err != nil {
+		}
+		var entries []entry
+		for i, line := range w.lines {
+			p, err := parseLine(line.text)
+			if err != nil {
+				return errFileChanged
+			} else if at := first + int64(i); !c.replaced.has(at) {
+				entries = append(entries, entry{at, line.number, p})
+			}
+		}
+		if err := im.send(ctx, d, entries); err != nil {
 			return err
 		}
-		d.saved.Position, d.saved.Items, window, size = position, d.saved.Items+int64(len(window)), nil, 0
+		saving.Lock()
+		defer saving.Unlock()
+		d.saved.Done, d.saved.Items = d.saved.Done.with(first, first+int64(len(w.lines))), d.saved.Items+int64(len(entries))
 		return d.save()
-	}
-	err := f.eachLine(ctx, &im.Read, func(line int64, text []byte) error {
-		at := position
-		if position++; at < d.saved.Position || replaced.has(at) {
-			return nil
-		}
-		p, err := parseLine(text)
-		if err != nil {
-			return errFileChanged
-		}
-		if window, size = append(window, entry{at, line, p}), size+len(text); len(window) < windowItems && size < windowBytes {
-			return nil
-		}
-		return flush()
 	})
-	if errors.Is(err, errFileChanged) {
-		return 0, fmt.Errorf("%w: delete the table, and run the command again", err)
-	} else if err != nil {
-		return 0, err
-	}
-	err = flush()
-	return position, err
 }
 
 // send cuts a window into the same batches in every run, and names each by its first item's position.
-func (im *Import) send(ctx context.Context, d *destination, window []entry) error {
-	return inBatches(ctx, window, func(ctx context.Context, batch []entry) error {
+func (im *Import) send(ctx context.Context, d *destination, entries []entry) error {
+	return inBatches(ctx, entries, func(ctx context.Context, batch []entry) error {
 		first, last := batch[0], batch[len(batch)-1]
 		if err := im.writeBatch(ctx, d.claim, d.Name, fmt.Sprint(d.requestID(), "/", first.position), batch); err != nil {
 			return fmt.Errorf("lines %d to %d: %w", first.line, last.line, explainRejection(err))

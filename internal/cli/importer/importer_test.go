@@ -2,15 +2,20 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"heatsink/internal/cli/client"
 )
@@ -28,8 +33,8 @@ func writeExport(t *testing.T, lengths ...int) (dir string, paths []string) {
 		}
 		paths = append(paths, filepath.Join(data, fmt.Sprint(i, ".json.gz")))
 		writeGzip(t, paths[i], lines.String())
-		f, err := measure(paths[i])
-		check(t, err)
+		f := file{path: paths[i]}
+		check(t, f.measure())
 		fmt.Fprintf(&manifest, `{"itemCount":%d,"md5Checksum":%q,"etag":"-","dataFileS3Key":"AWSDynamoDB/x/data/%d.json.gz"}`+"\n", n, f.md5, i)
 	}
 	check(t, os.WriteFile(filepath.Join(data, "..", manifestName), manifest.Bytes(), 0o600))
@@ -93,17 +98,39 @@ func loadWhole(t *testing.T, f *fakeCluster, dir, folder string, items int) *Imp
 	return im
 }
 
-// pastAWindow is more batches than a window needs, even with its retries.
-const pastAWindow = windowItems / batchItems * 3 / 2
+// loadOnly kills a run once its checkpoint has the windows from one position to another. It returns its other writes, which a router holds.
+func loadOnly(t *testing.T, f *fakeCluster, dir, folder string, from, to int64) []fakeCall {
+	t.Helper()
+	held := f.killAfter(0)
+	kill := f.before
+	f.setBefore(func(c fakeCall) error {
+		if position, _ := strconv.ParseInt(path.Base(c.id), 10, 64); !c.isWrite() || from <= position && position < to {
+			return nil
+		}
+		for {
+			if saved, err := readCheckpoint(filepath.Join(folder, "checkpoint")); err != nil || slices.Equal(saved.Done, spans{{from, to}}) {
+				return cmp.Or(err, kill(c))
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+	_, err := load(t, f, dir, folder)
+	wantError(t, err, errKilled.Error())
+	f.setBefore(nil)
+	return *held
+}
 
 func TestAnImportGoesOnWhereItStopped(t *testing.T) {
-	const all = 100 + 2*windowItems + 3
-	dir, _ := writeExport(t, 100, 0, 2*windowItems+3)
+	const all = 100 + 2*windowItems + 103
+	dir, _ := writeExport(t, 100, 0, 2*windowItems+103)
 	f, folder := new(fakeCluster), t.TempDir()
-	loadUntilKilled(t, f, dir, folder, pastAWindow)
-	loadUntilKilled(t, f, dir, folder, 3)
-	if im := loadWhole(t, f, dir, folder, all); im.Skipped.Load() != 100+windowItems {
-		t.Fatalf("it skipped %d items", im.Skipped.Load())
+	for _, from := range []int64{0, 100} { // windows end in any order
+		f.table = nil
+		loadOnly(t, f, dir, folder, from, 100+windowItems)
+		loadUntilKilled(t, f, dir, folder, 3)
+		if im := loadWhole(t, f, dir, folder, all); im.Skipped.Load() != 100+windowItems-from {
+			t.Fatalf("it skipped %d items", im.Skipped.Load())
+		}
 	}
 	if b := f.table.billing(); b != (billing{true, units{noLimit, noLimit}}) {
 		t.Errorf("the table is left with the budgets %v", b)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -13,8 +12,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"sync"
 	"sync/atomic"
 
+	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -25,6 +27,8 @@ import (
 
 // maxLine has room for an item of 400 KB, however much larger its JSON is.
 const maxLine = 16 << 20
+
+const readSize = 64 << 10
 
 // asText drops a byte order mark, and turns the UTF-16 that one announces into UTF-8. It leaves other bytes as they are.
 func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
@@ -65,18 +69,21 @@ var errFileChanged = errors.New("it has changed since the import began")
 
 // eachLine hands over those that aren't blank, and counts the stored bytes that it reads.
 func (f file) eachLine(ctx context.Context, read *atomic.Int64, take func(line int64, text []byte) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	stored, err := os.Open(f.path)
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
 	sum := md5.New()
-	unzipped, err := gzip.NewReader(countingReader{io.TeeReader(stored, sum), read})
+	unzipped, err := gzip.NewReader(bufio.NewReaderSize(countingReader{io.TeeReader(stored, sum), read}, readSize))
 	if err != nil {
 		return fmt.Errorf("it isn't a gzipped file: %w", err)
 	}
 	lines := bufio.NewScanner(asText(unzipped))
-	lines.Buffer(nil, maxLine)
+	lines.Buffer(make([]byte, readSize), maxLine)
 	line := int64(1)
 	for ; lines.Scan(); line++ {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
@@ -109,6 +116,7 @@ func parseLine(line []byte) (p put, err error) {
 // contents are what a reading of the whole export has found.
 type contents struct {
 	items, units int64
+	firsts       []int64 // the position of each file's first item, and then the number of items
 	replaced     *positions
 }
 
@@ -120,20 +128,30 @@ func (e *Export) checkItems(ctx context.Context, table *wire.Table, read *atomic
 	}
 	defer keys.close()
 	schema, indexes := wire.SchemaOf(table), wire.IndexesOf(table)
-	for _, f := range e.files {
-		err := f.eachLine(ctx, read, func(line int64, text []byte) error {
-			it, key, err := checkLine(text, schema, indexes)
+	var mu sync.Mutex // for c and keys
+	c.firsts = make([]int64, len(e.files)+1)
+	err = e.eachWindow(ctx, read, runtime.GOMAXPROCS(0), func(_ context.Context, w window) error {
+		hashes, units := make([]keyHash, len(w.lines)), int64(0)
+		for i, line := range w.lines {
+			it, key, err := checkLine(line.text, schema, indexes)
 			if err != nil {
-				return fmt.Errorf("line %d: %w", line, err)
+				return fmt.Errorf("line %d: %w", line.number, err)
 			}
-			c.items, c.units = c.items+1, c.units+int64(item.WriteUnits(it.Size()))*int64(1+len(indexes))
-			return keys.add(key, c.items-1)
-		})
-		if err != nil {
-			return c, fmt.Errorf("%s: %w", f.path, err)
+			hashes[i], units = hashKey(key), units+int64(item.WriteUnits(it.Size()))*int64(1+len(indexes))
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		c.units, c.firsts[w.file+1] = c.units+units, c.firsts[w.file+1]+int64(len(w.lines))
+		return keys.add(w, hashes)
+	})
+	if err != nil {
+		return c, err
 	}
-	if c.replaced, err = keys.replaced(c.items); err != nil {
+	for i := range e.files {
+		c.firsts[i+1] += c.firsts[i]
+	}
+	c.items = c.firsts[len(e.files)]
+	if c.replaced, err = keys.replaced(c.firsts); err != nil {
 		return c, err
 	}
 	return c, e.checkCounts(c)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -75,10 +76,10 @@ func TestRepeatedKeysAreFoundAcrossBuckets(t *testing.T) {
 	keys, err := newKeyLog(7 * bytesPerBucket)
 	check(t, err)
 	defer keys.close()
-	for at := range int64(2500) {
-		check(t, keys.add(fmt.Append(nil, at%1000), at))
+	for _, at := range rand.New(rand.NewPCG(1, 2)).Perm(2500) {
+		check(t, keys.add(window{file: at / 2000, first: int64(at % 2000)}, []keyHash{hashKey(fmt.Append(nil, at%1000))}))
 	}
-	replaced, err := keys.replaced(2500)
+	replaced, err := keys.replaced([]int64{0, 2000, 2500})
 	check(t, err)
 	for at := range int64(2500) {
 		if replaced.has(at) != (at < 1500) {

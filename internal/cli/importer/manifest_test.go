@@ -41,11 +41,11 @@ func TestAnExportIsHeldToItsSummary(t *testing.T) {
 
 func TestAForgottenSortKeyLosesNoItems(t *testing.T) {
 	dir := exportOf(t, `{"Item":{"pk":{"S":"a"},"sk":{"N":"1"}}}`+"\n"+`{"Item":{"pk":{"S":"a"},"sk":{"N":"2"}}}`)
-	f, err := measure(filepath.Join(dir, "0.json.gz"))
-	check(t, err)
+	f := file{path: filepath.Join(dir, "0.json.gz")}
+	check(t, f.measure())
 	check(t, os.WriteFile(filepath.Join(dir, manifestName), []byte(`{"dataFileS3Key":"0.json.gz","md5Checksum":"`+f.md5+`"}`), 0o600))
 	check(t, os.WriteFile(filepath.Join(dir, summaryName), []byte(`{"itemCount":2}`), 0o600))
-	_, err = load(t, new(fakeCluster), dir, t.TempDir())
+	_, err := load(t, new(fakeCluster), dir, t.TempDir())
 	wantError(t, err, "Is there a sort key?")
 }
 

@@ -16,6 +16,8 @@ const (
 	// bytesPerBucket of a gzipped export hold at most about 10 million items, whose keys take 500 MB to compare.
 	bytesPerBucket = 32 << 20
 	maxBuckets     = 4096
+	// bitsInFile number a file's items. That leaves room for 16 million files.
+	bitsInFile = 40
 )
 
 // A keyLog finds the lines of an export that a later one of the same key replaces, so that each key is written once.
@@ -61,15 +63,26 @@ func (l *keyLog) close() {
 	}
 }
 
-func (l *keyLog) add(key item.Key, position int64) error {
+func hashKey(key item.Key) keyHash {
 	sum := sha256.Sum256(key)
-	b := l.buckets[binary.BigEndian.Uint32(sum[:])%uint32(len(l.buckets))]
-	_, err := b.Write(binary.BigEndian.AppendUint64(sum[:len(keyHash{})], uint64(position)))
-	return scratchError(err)
+	return keyHash(sum[:])
 }
 
-func (l *keyLog) replaced(items int64) (*positions, error) {
-	found := &positions{bits: make([]byte, items/8+1)}
+// add takes the keys of a window's lines. An item's position isn't known until the files before it have been read, so its file stands for that.
+func (l *keyLog) add(w window, keys []keyHash) error {
+	for i, key := range keys {
+		b := l.buckets[binary.BigEndian.Uint32(key[:])%uint32(len(l.buckets))]
+		record := binary.BigEndian.AppendUint64(append(b.AvailableBuffer(), key[:]...), uint64(w.file)<<bitsInFile|uint64(w.first+int64(i)))
+		if _, err := b.Write(record); err != nil {
+			return scratchError(err)
+		}
+	}
+	return nil
+}
+
+// replaced takes contents.firsts.
+func (l *keyLog) replaced(firsts []int64) (*positions, error) {
+	found := &positions{bits: make([]byte, firsts[len(firsts)-1]/8+1)}
 	for _, b := range l.buckets {
 		flushed := b.Flush()
 		if _, err := b.file.Seek(0, io.SeekStart); err != nil || flushed != nil {
@@ -82,10 +95,13 @@ func (l *keyLog) replaced(items int64) (*positions, error) {
 			} else if err != nil {
 				return nil, scratchError(err)
 			}
-			if earlier, repeated := last[keyHash(record)]; repeated {
-				found.add(earlier)
+			place := binary.BigEndian.Uint64(record[len(keyHash{}):])
+			position := firsts[place>>bitsInFile] + int64(place&(1<<bitsInFile-1))
+			if other, repeated := last[keyHash(record)]; repeated {
+				found.add(min(position, other))
+				position = max(position, other)
 			}
-			last[keyHash(record)] = int64(binary.BigEndian.Uint64(record[len(keyHash{}):]))
+			last[keyHash(record)] = position
 		}
 	}
 	return found, nil
