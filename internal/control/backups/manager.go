@@ -101,7 +101,9 @@ func (m *Manager) Run(ctx context.Context) {
 			return
 		}
 		m.mu.Lock()
+		wanted := map[uint64]bool{}
 		for _, job := range jobs {
+			wanted[job.Id] = true
 			if r := m.running[job.Id]; r == nil {
 				ctx, cancel := context.WithCancel(ctx)
 				m.running[job.Id] = &run{job: job, turns: m.turnsFor(job.By), cancel: cancel}
@@ -112,7 +114,7 @@ func (m *Manager) Run(ctx context.Context) {
 		}
 		for id, r := range m.running {
 			// A restore notices by itself, and then withdraws its notice.
-			if r.job.Stage != wire.BackupJob_RESTORING && !slices.ContainsFunc(jobs, func(job *wire.BackupJob) bool { return job.Id == id }) {
+			if r.job.Stage != wire.BackupJob_RESTORING && !wanted[id] {
 				r.cancel()
 			}
 		}

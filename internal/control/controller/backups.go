@@ -15,8 +15,9 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// backupPlaces is how many jobs the access keys share. Nodes keep to one pace for all of them, so more would end no sooner.
-const backupPlaces = 100
+// The access keys share places for jobs. Most tables are on a few nodes, so one key's half must be some for each node, or many would idle.
+// Nodes keep to one pace for all jobs, so more would end no sooner.
+const leastBackupPlaces, backupPlacesForNode = 100, 4
 
 // Backups holds the jobs on backups that are under way, and keeps them and their tables out of each other's way.
 // A finished backup is known only to the archive, which is how it outlives the catalog.
@@ -26,6 +27,7 @@ type Backups struct {
 	archive  *wire.ArchiveRecord
 
 	tables    *tableSet
+	nodes     *nodeSet
 	lifecycle *lifecycle
 	streams   *streams
 	earlier   *earlierWrites
@@ -140,7 +142,7 @@ func (b *Backups) checkRoom(by string) error {
 			held++
 		}
 	}
-	if held > 0 && held >= backupPlaces-len(b.jobs) {
+	if held > 0 && held >= max(leastBackupPlaces, backupPlacesForNode*len(b.nodes.byAddress))-len(b.jobs) {
 		return status.Errorf(codes.ResourceExhausted, "this access key has %d backups that are being made, deleted or restored, or have failed, which is its share"+wire.AdviceToWait+" for one of them, or delete one", held)
 	}
 	return nil

@@ -76,7 +76,7 @@ func TestNoAccessKeyTakesEveryPlaceForBackups(t *testing.T) {
 			}
 		}
 	}
-	if taken := takeAll("greedy"); taken != backupPlaces/2 {
+	if taken := takeAll("greedy"); taken != leastBackupPlaces/2 {
 		t.Errorf("a key took %d places", taken)
 	}
 	w.commit()
@@ -85,7 +85,7 @@ func TestNoAccessKeyTakesEveryPlaceForBackups(t *testing.T) {
 	_, err := w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "copy", By: "greedy"}, backup)
 	wantCode(t, "its restore", err, codes.ResourceExhausted)
 
-	for i := range backupPlaces {
+	for i := range leastBackupPlaces {
 		if takeAll(fmt.Sprint("tenant ", i)) == 0 {
 			t.Fatalf("after %d greedy keys, the next can't back up", i+1)
 		}

@@ -30,7 +30,7 @@ const (
 type ControlConfig struct {
 	Shape `embed:""`
 
-	Trials   []string      `help:"What to put control through, in order: ${enum}." enum:"calm,consoles,starts,failover,outage" default:"calm,consoles,starts,failover,outage"`
+	Trials   []string      `help:"What to put control through, in order: ${enum}." enum:"calm,consoles,starts,failover,outage,backup" default:"calm,consoles,starts,failover,outage"`
 	Consoles int           `help:"How many consoles are open in that trial." default:"50"`
 	Each     time.Duration `help:"How long the calm and the consoles are measured." default:"10s"`
 	Profiles string        `help:"Write a profile of each control process's CPU here, for so long from the start of each trial." type:"existingdir" placeholder:"DIR"`
@@ -46,7 +46,7 @@ type controlTrials struct {
 func RunControl(ctx context.Context, cfg ControlConfig, out io.Writer) error {
 	return cfg.with(ctx, out, cluster.Control, func(ctx context.Context, r *rig) error {
 		t := controlTrials{r, cfg}
-		trials := map[string]func(context.Context) (string, error){"calm": t.calm, "consoles": t.consoles, "starts": t.starts, "failover": t.failover, "outage": t.outage}
+		trials := map[string]func(context.Context) (string, error){"calm": t.calm, "consoles": t.consoles, "starts": t.starts, "failover": t.failover, "outage": t.outage, "backup": t.backup}
 		routers, err := t.dialRouters(ctx, r.Nodes/nodesForRouter)
 		if err != nil {
 			return err

@@ -78,9 +78,11 @@ func (s Shape) with(ctx context.Context, out io.Writer, subject cluster.Role, us
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	r := &rig{Shape: s, out: out, world: newWorld(ctx), shares: newZipf(s.Tables)}
+	flags := map[cluster.Role][]string{cluster.Control: {"--backups=file://" + dir + "/backups"}}
+	flags[subject] = append(flags[subject], "--pprof")
 	r.cluster, err = cluster.Start(ctx, cluster.Config{
 		Binary: s.Binary, Dir: dir, Controls: 3, Nodes: s.Nodes,
-		Flags: map[cluster.Role][]string{subject: {"--pprof"}},
+		Flags: flags,
 		Customize: func(m *cluster.Member) error {
 			if m.Role == subject {
 				m.CPUs = s.CPUs

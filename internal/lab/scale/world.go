@@ -97,6 +97,7 @@ func (w *world) start(count int, keys *secrets.Secrets, controls []string) error
 		}
 		server := link.NewStreamServer(keys.TLS(secrets.Control, secrets.Router), link.Requests.Handle(n.serve))
 		wire.RegisterNodeServer(server, n)
+		wire.RegisterBackupAgentServer(server, &backupAgent{world: w})
 		context.AfterFunc(w.ctx, server.Stop)
 		go server.Serve(listeners[i])
 		go n.reportTo(control)
