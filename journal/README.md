@@ -35,6 +35,8 @@ wrong answers don't suffer from that. Latencies do.
 - [zones-first](zones-first.md): spreading over zones is a repair, and new nodes soon lead
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
 - [overload-rules](overload-rules.md): every threshold of the pace, the window and slow nodes
+- [thin-streams](thin-streams.md): lines that were bounded in calls held seconds of work among 200 routers
+- [routers-lock](routers-lock.md): sorted runs in the fair queue, events left to the lock's holder, and a ration of ranks
 - [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
 - [baseline](baseline.md): the first version that did the job, and its figures
@@ -70,6 +72,7 @@ wrong answers don't suffer from that. Latencies do.
 - [ring](ring.md): a log of our own, and why a crash still loses only a suffix
 - [separated-values](separated-values.md): writing each byte 8 times, not 28
 - [history-on-disk](history-on-disk.md): a history of changes needs its own tree, since a deeper one halves refills
+- [reading-streams](reading-streams.md): eras, the merge across partitions, a transaction that outlived its stream, and what greedy consumers cost
 - [background-work](background-work.md): one budget for censuses, snapshots, backups and large writes (H37)
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
