@@ -1693,7 +1693,7 @@ type Expiry struct {
 	// Of the pass under way:
 	Next           []byte `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`                                            // a key on disk; empty between passes
 	EarliestPassed int64  `protobuf:"varint,5,opt,name=earliest_passed,json=earliestPassed,proto3" json:"earliest_passed,omitempty"` // no entry before next is earlier
-	Passed         uint64 `protobuf:"varint,6,opt,name=passed,proto3" json:"passed,omitempty"`                                       // entries that were not yet due
+	Passed         uint64 `protobuf:"varint,6,opt,name=passed,proto3" json:"passed,omitempty"`                                       // entries that the next pass will read in vain
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
