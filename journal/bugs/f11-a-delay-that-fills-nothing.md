@@ -53,3 +53,7 @@ The cost above has a test, which is marked as expected to fail: `TestLinksThatBa
 Each of six seeds then has 1 to 3% refused or late over the next 13 s, in spells.
 
 In two traced seeds, ordinary lines of 57 to 83 calls stood for 2 s on a congested link, and were cut. Tolerating lines three times as long still left 0.5 to 2.5%, so it was not kept.
+
+## At full size
+
+This bug is the likely cause of most refusals in [a run with 600 nodes](../where-the-time-goes.md#why-bystanders-were-refused). A stream there carries 12 to 30 requests a second. That is too few for a trial to show a gain, and the load had grown since the last calm, so none was due. `TestADelayThatNoLoadCausesRefusesNobodyOnThinStreams` is marked as expected to fail.

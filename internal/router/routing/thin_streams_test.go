@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -22,10 +23,10 @@ type fleet struct {
 }
 
 type queuedRead struct {
-	from   *bench
-	stream *Stream
-	id     uint64
-	stale  time.Duration
+	from        *bench
+	stream      *Stream
+	id          uint64
+	sent, stale time.Duration
 }
 
 const fleetRouters, fleetCapacity, fleetTables = 25, 300, 200
@@ -79,7 +80,7 @@ func (f *fleet) takeFrom(b *bench) {
 	for _, s := range b.servers {
 		s.backlog = slices.DeleteFunc(s.backlog, func(req *wire.Request) bool {
 			if req.Kind == wire.Request_GET {
-				f.queue = append(f.queue, queuedRead{b, s.stream, req.Id, b.time + time.Duration(req.TimeoutMs)*ms/2})
+				f.queue = append(f.queue, queuedRead{b, s.stream, req.Id, b.time, b.time + time.Duration(req.TimeoutMs)*ms/2})
 			}
 			return req.Kind == wire.Request_GET
 		})
@@ -153,5 +154,45 @@ func TestAStallRefusesNobodyOnThinStreams(t *testing.T) {
 		if f.run(12*time.Second, all); len(all.refused) > 0 {
 			t.Errorf("a stall of %v at %v of capacity: %v", stall, times, all)
 		}
+	}
+}
+
+// runLate is run for a node with room for any load, whose answers take from half of the mean up.
+func (f *fleet) runLate(d, mean time.Duration, load *demand) {
+	for range d / ms {
+		for i, b := range f.routers {
+			b.run(ms, func() {
+				if f.random.Float64() < load.times*fleetCapacity/fleetRouters/1000 {
+					f.send(b, f.tables[i], load)
+				}
+			})
+			f.takeFrom(b)
+		}
+		f.queue = slices.DeleteFunc(f.queue, func(q queuedRead) bool {
+			due := q.from.time-q.sent >= mean/2 && f.random.Float64() < float64(2*ms)/float64(mean)
+			if due {
+				q.from.Receive(q.from.time, q.stream, &wire.ReplyBatch{Replies: []*wire.Reply{{Id: q.id, Status: done}}})
+			}
+			return due
+		})
+	}
+}
+
+// A node that leads a tournament's partition gets this much from each of production's routers.
+func TestADelayThatNoLoadCausesRefusesNobodyOnThinStreams(t *testing.T) {
+	refuses := func(mean time.Duration) (bool, *demand) {
+		f, load := newFleet(1), &demand{times: 2.4}
+		f.runLate(15*time.Second, mean, &demand{times: load.times})
+		f.runLate(10*time.Second, mean, load)
+		return len(load.refused) > 0, load
+	}
+	if refused, load := refuses(170 * ms); refused {
+		t.Fatalf("within the window's aim: %v", load)
+	}
+	if knownbug.Fails(t, "F11", "beyond it") {
+		return
+	}
+	if refused, load := refuses(250 * ms); refused {
+		t.Errorf("beyond it: %v", load)
 	}
 }
