@@ -7,3 +7,78 @@ One machine serves about 10,000 requests a second in production's shape, and has
 1. At 1.5 million requests a second, where does a request's time go, how much of the machines' time is computing, sending, disk and waiting, and why are the slowest the slowest?
 2. Did the changes to routers' ranks, their start and the loops' sleep remove what [the last run](full-size.md) ran into? Both builds must run on the same machines, since different sets can't be compared.
 3. Before those: can machines of eight cores carry four nodes or two routers each? Half as many machines start in half the time. A tenth of the size gives each machine its true rate, so it answers that.
+
+## How it was run
+
+[One script](../experiments/full-size) ran on 253 virtual machines of eight cores: 150 with four nodes each, 100 with two routers and their load generators, and three for control. The load is `bench fleet --preset production --overload 2`: 30,000 tables at 1.4 million requests a second, and a tournament's table at 100,000. Each machine records its kernel's counters every second, and times bare datagrams to random storage machines.
+
+The tenth came first, and took 12 core-hours. Eight cores did: it served its 151,000 a second with no refusal in the calm or the surge, and bystanders' reads took 20 ms, or 74 at p99, where a bare round trip took 7.5 and 45.
+
+Then two builds ran on the same 253 machines, once each, for 378 core-hours. *Before* is `af5ca1a1`, without faults. *After* is `2f683d78`, which adds the routers' snapshot, their lock, the ration of ranks, sorted runs and briefer lines, and none of the nodes' changes.
+
+**These machines were much worse than the tenth's.** Their hosts withheld 1.7 of a storage machine's eight cores on average, 4.2 from the worst tenth, and 5.5 from the worst. A bare round trip took 3.4 ms when idle, and **31 ms under load, or 184 at p99**.
+
+## The first table
+
+| | the limit, and how it is counted | before | after |
+|---|---|--:|--:|
+| Served a second, in the calm | 1,503,000 were offered | 1,224,000 | **1,429,000** |
+| Wrong answers | 0 | 0 in 85 million | 0 in 270 million |
+| Bystanders refused: calm, tournament | 0 | 9.4%, 2.2% | **15%, 8.0%** |
+| Other ordinary requests refused in the calm, and never sent | 0 | 0.7%, 18% | 2.4%, 1.9% |
+| Bystanders' reads in the calm: typical, slowest 1% (ms) | Two bare round trips: 7 idle, and 62 under this load | 693, 3,659 | 290, 2,230 |
+| The same in the tournament | | 628, 4,040 | 368, 3,517 |
+| CPU for a request: router and nodes (µs) | 335, for [its packets, wake-ups and syncs alone](wakeups.md), unbatched, on a better host | 168 and 369 | 152 and 336 |
+
+So CPU is within 1.5 times its limit, and latency is five times the loaded network's. **More bystanders were refused after than before.** The old routers held a fifth of the load back at the clients, and the new ones let it through and refuse sooner. One run of each can't divide the blame between those.
+
+| phase, in seconds (after) | the limit | half had finished | 90% | the last |
+|---|---|--:|--:|--:|
+| 600 nodes start | | 2.4 | 3.2 | 4.6 |
+| 30,000 tables are created | 2,000 at once, at about four commits each, would take under 5 | 27.7 | 28.0 | 28.1 |
+| 200 routers start at once, and load every map | 3.4 MiB each, through control's tunnel: about 3 | 3.9 | 4.1 | 4.8 |
+| The same before, by reading from every table | | 58 | 61 | 63 |
+| A router restarts under load, its 5 s of draining included | 5.6 | 8.1 | 11.8 | 22.4 |
+
+| cores of eight, in the calm (after) | routers' machines | storage machines |
+|---|--:|--:|
+| Computing: Heatsink, with its system calls | 2.2 | 3.2 |
+| Computing: the load generators | 1.5 | |
+| Sending: the tunnel, and the machine's own service and kernel workers | 1.5 | 1.8 |
+| Idle while a disk works | 0 | 0.4 |
+| Idle | 1.7 | 1.35 |
+| Withheld by the host | 1.5 | 1.7 |
+
+The rows overlap a little, since time that is withheld from a running program counts for both. Control used 0.9 cores.
+
+| where a served bystander's time went, mean ms | in its router | to the node and back | the node's queues and work | replication | sockets and generator |
+|---|--:|--:|--:|--:|--:|
+| A tenth of the size, before | 0.7 | 7.9 | 2.6 | 11.2 | 1.7 |
+| Full size, before | 602 | 76 | 22 | 62 | 82 |
+| Full size, after | 244 | 81 | 27 | 82 | 17 |
+
+**Requests mostly waited**, and more than half of that was in their router.
+
+**Why the last were last.** The slowest routers were on the poorest hosts. The best machine's bystanders took 191 ms, with 0.6 cores withheld. The last five took 515 to 1,184 ms, with 2.4 to 4.1. A router's lock was held for 26% of the time on a good host, and up to 83% on others, where a holder is descheduled. But even the best machine refused 8% of its bystanders, so the tail is the smaller problem.
+
+## Why bystanders were refused
+
+Nearly every refusal was a router's `busy`, from a full window. The 13 nodes that we sampled refused next to nothing, and their own queues were empty.
+
+A window lets a router have as much under way on a node as that answers in 175 ms. Here a request took 190 ms from its router on average, and far longer on the poorer hosts. So those windows shrank toward their two spare places. A node that leads one of the tournament's 32 partitions gets about 28 requests a second from each router, against 12 for others, and the busiest table in a line is the one that is refused. The quiet table lost nothing.
+
+**Shrinking the windows probably relieved nobody.** Hosts withheld about as much at a tenth of the load as at all of it (a median of 1.4 cores against 1.7), and refusals began at a fifth of the load. In [a model](../internal/router/routing/thin_streams_test.go) whose node has room for any load and answers in 250 ms, a quarter of those 28 requests are refused, and at 350 ms nearly two thirds. That is [F11](bugs/f11-a-delay-that-fills-nothing.md). We can't show that it is all: the windows' sizes weren't recorded, and the worst hosts' nodes were really short of CPU. Nodes called themselves slow 310 times, and handed over what they led.
+
+A router can't tell such a delay from a queue except by trying more load, and a stream of 28 requests a second is too thin to show what a try gained. **The node could make that trial**, with 200 times the evidence, and tell all routers what delay to tolerate. That is the next design, and it was not built.
+
+## The faults
+
+The tournament went on through them, on a cluster that was already refusing.
+
+| after | bystanders refused | other ordinary requests: refused, never sent |
+|---|--:|--:|
+| The hottest key's leader's machine is frozen | 7.7% | 1.4%, 5.1% |
+| All routers restart, a tenth every 2.5 s | 6.3% | 1.6%, 17% |
+| A zone's nodes are frozen | 32% | 7.4%, 20% |
+
+Restarted routers refused 0.2% as `unreachable`, where the last full-size run's refused 3.7% for want of maps. Control stayed elected throughout.
