@@ -64,3 +64,13 @@ func digit(r rune) rune {
 	}
 	return -1
 }
+
+// readAStream makes a table that has one, and reads that until the test ends.
+func (s site) readAStream() {
+	ctx := s.t.Context()
+	check(s.t, s.client.CreateTable(ctx, client.Table{Name: "streamed", ReadBudget: 1, WriteBudget: 1, Stream: true}))
+	arn, err := s.client.LatestStream(ctx, "streamed")
+	check(s.t, err)
+	follower := client.Follower{Client: s.client, ARN: arn, Pause: time.Second, Take: func(string, []client.Record) bool { return false }}
+	go func() { _ = follower.Run(ctx) }()
+}
