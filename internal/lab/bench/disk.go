@@ -42,7 +42,8 @@ type Disk struct {
 	Partitions int      `group:"The data" help:"Partitions of all the tables together." default:"480"`
 	Overwrite  float64  `group:"The data" help:"Overwrite so many times the data, and measure the second half of that." default:"1"`
 	Rate       float64  `help:"Ordinary requests a second, 70% of them strong reads." default:"2500"`
-	Parts      []string `help:"What to measure between the load and the last scan: ${enum}." enum:"overwrite,reads,tournament,large,census,backup,refill,restart" default:"overwrite,reads,tournament,large,census,backup,refill,restart"`
+	Crowd      float64  `help:"Requests a second that a tournament adds, on 300 keys." default:"5000"`
+	Parts      []string `help:"What to measure between the load and the last scan: ${enum}. A zone's loss needs six nodes." enum:"overwrite,reads,tournament,large,census,backup,refill,restart,zone" default:"overwrite,reads,tournament,large,census,backup,refill,restart"`
 	Phases     `embed:""`
 	Flags      `embed:"" json:"-"`
 }
@@ -55,9 +56,10 @@ func (b *Disk) Run(ctx context.Context, cli *kong.Context, s Subject) error {
 func (b *Disk) check() error {
 	return cmp.Or(
 		need(b.own() && runtime.GOOS == "linux", "this benchmark needs a cluster of its own, on Linux"),
-		need(b.Memory >= 2 && b.MB >= 0 && b.Partitions >= storedTables && min(b.Times, b.Overwrite, b.Rate) > 0, "sizes and rates must be positive, --memory at least 2 and --partitions at least 4"),
+		need(b.Memory >= 2 && b.MB >= 0 && b.Partitions >= storedTables && min(b.Times, b.Overwrite, b.Rate, b.Crowd) > 0, "sizes and rates must be positive, --memory at least 2 and --partitions at least 4"),
 		need(b.keys() > 2*storedHotKeys && b.keys() < load.MaxKey, "the data must come to between 7 MB and 999 GB"),
 		need(b.WarmUp >= 0 && b.Calm > 0 && b.Surge > onset, "--calm must be positive, and --surge over 2 s"),
+		need(b.Nodes >= leastZoneNodes || !slices.Contains(b.Parts, zonePart), "a zone's loss needs --nodes to be at least 6"),
 	)
 }
 
@@ -83,6 +85,9 @@ type diskRun struct {
 
 func (b *Disk) play(ctx context.Context, r *rig) error {
 	r.flags.NodeFlag = slices.Insert(r.flags.NodeFlag, 0, fmt.Sprint("--cache=", b.Memory/2))
+	if slices.Contains(b.Parts, zonePart) {
+		r.flags.ControlFlag = slices.Insert(r.flags.ControlFlag, 0, fmt.Sprint("--grace=", zoneGrace))
+	}
 	remove, err := r.lendBackupFolder()
 	defer remove()
 	if err != nil {
@@ -104,7 +109,7 @@ func (b *Disk) play(ctx context.Context, r *rig) error {
 		play func(context.Context) error
 	}{
 		{"overwrite", d.overwrite}, {"reads", d.read}, {"tournament", d.tournament}, {"large", d.large},
-		{"census", d.census}, {"backup", d.backup}, {"refill", d.refill}, {"restart", d.restart},
+		{"census", d.census}, {"backup", d.backup}, {"refill", d.refill}, {"restart", d.restart}, {zonePart, d.zone},
 	} {
 		if slices.Contains(b.Parts, part.name) {
 			if err := part.play(ctx); err != nil {

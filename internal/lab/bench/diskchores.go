@@ -40,8 +40,13 @@ func (d *diskRun) onceWarm(do func(context.Context) error) script {
 	}
 }
 
+// hotTraffic is a tournament's.
+func (d *diskRun) hotTraffic(rate load.Ramp) load.Stream {
+	return load.Stream{Name: hot, Keys: sequence(0, storedHotKeys), Skew: 1, Sizes: storedSizes, Reads: 0.7, Rate: rate}
+}
+
 func (d *diskRun) tournament(ctx context.Context) error {
-	t, err := d.disturbed(ctx, "tournament", load.Stream{Name: hot, Keys: sequence(0, storedHotKeys), Skew: 1, Sizes: storedSizes, Reads: 0.7, Rate: d.afterWarmUp(2 * d.Rate)})
+	t, err := d.disturbed(ctx, "tournament", d.hotTraffic(d.afterWarmUp(d.Crowd)))
 	if err != nil {
 		return err
 	}

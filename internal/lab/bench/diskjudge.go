@@ -17,6 +17,7 @@ const (
 	backupRate, scanRate         = "backup_mb_s", "scan_mb_s"
 	refillRate, refillRateLoaded = "refill_mb_s", "refill_loaded_mb_s"
 	restartTime, peakMemory      = "restart_s", "node_peak_mib"
+	zoneTime, zoneRate           = "zone_s", "zone_mb_s"
 )
 
 // diskRows are those facts in order, with the most or the least that each should be.
@@ -38,12 +39,17 @@ var diskRows = []struct {
 	{fact: refillRateLoaded, about: "Refilling a node under traffic, MB a second"},
 	{fact: refillRate, about: "The whole refill, MB a second", least: 250},
 	{fact: restartTime, about: "Seconds to restart after a kill", most: 5},
+	{fact: zoneTime, about: "Seconds to rebuild a lost zone"},
+	{fact: zoneRate, about: "The same in MB a second, for each survivor", least: zoneRateTarget},
 	{fact: scanRate, about: "Scanning, MB a second"},
 	{fact: peakMemory, about: "Most memory that a node held, MiB"},
 }
 
 // The most that ordinary requests' p99 should rise by, in a tournament and in anything else.
 const storedSurgeLimit, choreLimit = 1.2, 2.0
+
+// repairLimit is a p99, in milliseconds, that is good enough during a repair however quick the calm was.
+const repairLimit = 10
 
 func (b *Disk) judge(r *report.Report, trials []*trial) {
 	r.Describe("Each node holds %v MB of items of 1 to 4 KB, with a cache of %v MiB and next to none in the kernel. Ordinary traffic is %v requests a second.",
@@ -74,18 +80,27 @@ func (b *Disk) judge(r *report.Report, trials []*trial) {
 func (b *Disk) judgeDisturbance(r *report.Report, calm, disturbed *trial) {
 	measured := func(t *trial) samples { return t.of(ordinary).during(window{b.WarmUp, t.Plan.Duration}) }
 	name, before, during := disturbed.Name, measured(calm), measured(disturbed)
+	refused := checkServed(r, name+": no ordinary request is refused", during)
+	if name == zonePart {
+		during = during.during(disturbed.rebuilding())
+	}
 	calmReads, reads := before.where(isRead).p99(), during.where(isRead).p99()
 	calmWrites, writes := before.where(isWrite).p99(), during.where(isWrite).p99()
 	ratio, limit := max(reads/calmReads, writes/calmWrites), choreLimit
 	if name == "tournament" {
 		limit = storedSurgeLimit
 	}
-	refused := checkServed(r, name+": no ordinary request is refused", during)
-	r.Check(ratio <= limit, fmt.Sprintf("%s: their p99 rises at most %v times", name, limit), "%v", ratio)
+	if name == zonePart || name == "refill" {
+		met := reads <= max(limit*calmReads, repairLimit) && writes <= max(limit*calmWrites, repairLimit)
+		r.Check(met, fmt.Sprintf("%s: their p99 rises at most %v times, or to %v ms", name, limit, repairLimit), "%v times, to %v ms", ratio, max(reads, writes))
+	} else {
+		r.Check(ratio <= limit, fmt.Sprintf("%s: their p99 rises at most %v times", name, limit), "%v", ratio)
+	}
 	r.Row(name, calmReads, reads, calmWrites, writes, ratio, refused)
 	r.Figure(name+"_calm_read_p99_ms", calmReads)
 	r.Figure(name+"_calm_write_p99_ms", calmWrites)
 	r.Figure(name+"_read_p99_ms", reads)
 	r.Figure(name+"_write_p99_ms", writes)
 	r.Figure(name+"_ratio", ratio)
+	r.Figure(name+"_refused", refused)
 }
