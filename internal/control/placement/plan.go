@@ -53,6 +53,7 @@ type step struct {
 	from, to *node // from is nil if the move wasn't planned here
 	deadline time.Duration
 	begun    bool
+	repairs  bool // it gives the partition a third replica
 }
 
 // over reports whether the step has succeeded, or was given up.
@@ -63,8 +64,15 @@ func (s *step) over(p Partition) bool {
 	return s.begun && p.refilling() || !p.Changing && (s.begun || !slices.Contains(p.Voters, s.from.address))
 }
 
-func (p *partition) traffic() int {
+func (p *partition) traffic() int { return p.trafficOf(p.step != nil && p.step.repairs) }
+
+// trafficOf leaves a repair's load out. The partition's writes go to three nodes whenever all is well, and
+// few moves at a time would leave the nodes idle while control hears of each one's end and plans the next.
+func (p *partition) trafficOf(repair bool) int {
 	w := p.heldWeight()
+	if repair {
+		w.heat = 0
+	}
 	return min(int(min(w.bulk, largestMove)+w.heat), heaviestMove)
 }
 
@@ -126,7 +134,8 @@ type plan struct {
 }
 
 func (pl *plan) take(kind Kind, p *partition, from, to *node, reason string) {
-	pl.change(p, func() { p.step = &step{kind: kind, from: from, to: to, deadline: pl.now + stepTimeout} })
+	s := &step{kind: kind, from: from, to: to, deadline: pl.now + stepTimeout, repairs: kind == Move && p.lacks(from)}
+	pl.change(p, func() { p.step = s })
 	pl.steps = append(pl.steps, Step{kind, p.id, from.address, to.address, reason})
 }
 
@@ -149,9 +158,14 @@ func running(nodes []*node) (count int) {
 }
 
 // hasRoom reports whether n may take part in one more move. One is always allowed, and only one while its network is late.
-func (n *node) hasRoom(p *partition, limit int) bool {
-	return n.traffic == 0 || n.traffic+p.traffic() <= limit && !n.congestion.late()
+func (n *node) hasRoom(p *partition, limit int) bool { return n.carries(p.traffic(), limit) }
+
+func (n *node) carries(traffic, limit int) bool {
+	return n.traffic == 0 || n.traffic+traffic <= limit && !n.congestion.late()
 }
+
+// lacks reports whether the partition's replica on n is of no use to it.
+func (p *partition) lacks(n *node) bool { return !n.condition.running() || p.refill == n }
 
 type evacuee struct {
 	*partition
@@ -214,7 +228,8 @@ func (pl *plan) evacuate() {
 		if pl.moves >= maxMoves || attempts >= maxAttempts {
 			return
 		}
-		free := func(n *node) bool { return !awaited[n] && n.hasRoom(e.partition, urgentTraffic) }
+		traffic := e.trafficOf(e.lacks(e.from))
+		free := func(n *node) bool { return !awaited[n] && n.carries(traffic, urgentTraffic) }
 		if !pl.mayLeave(e.partition, e.from) || e.refill != nil && kept[e.from] {
 			continue
 		} else if !free(e.leader) {

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// A Kind of work gets an equal share of the budget, while it has any to do.
+// A Kind of work gets a share of the budget, while it has any to do. Shares are equal, except during a repair.
 type Kind int
 
 const (
@@ -40,6 +40,8 @@ const (
 	workCredit, writeCredit = 10 * time.Millisecond, 250 * time.Millisecond
 	// A write is made on three nodes, and only its leader is charged.
 	replicas = 3
+	// During a repair, each direction of snapshots gets so many times the share of another kind.
+	repairWeight = 4
 )
 
 // A Budget is one node's. It is safe for concurrent use. A nil Budget limits nothing.
@@ -50,6 +52,7 @@ type Budget struct {
 	rate   float64
 
 	repairUntil time.Duration
+	duePace     float64 // bytes a second, in each direction, at which repairs meet their deadline
 
 	began         time.Duration // the period
 	spent         float64       // bytes, in it
@@ -85,6 +88,13 @@ func (b *Budget) Repairing(now time.Duration) {
 	b.repairUntil = now + time.Second
 }
 
+// SetDuePace takes the bytes a second that repairs must keep up, in each direction, to meet their deadline.
+func (b *Budget) SetDuePace(pace float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.duePace = pace
+}
+
 // Hurry says that clients do wait for some of the work: a partition can commit nothing until it ends. Only an operator's limits then hold it back.
 func (b *Budget) Hurry(now time.Duration) {
 	b.mu.Lock()
@@ -109,14 +119,36 @@ func (b *Budget) AdmitWrite(now time.Duration, bytes int) bool {
 	return true
 }
 
-func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Duration) {
-	sharing := 1.0
+func (b *Budget) weight(now time.Duration, kind Kind) float64 {
+	if now < b.repairUntil && (kind == SendingSnapshots || kind == ReceivingSnapshots) {
+		return repairWeight
+	}
+	return 1
+}
+
+// share returns the bytes a second that a kind would get, beside those that are now at work.
+func (b *Budget) share(now time.Duration, kind Kind) float64 {
+	all := 0.0
 	for other, paidAt := range b.paidAt {
-		if Kind(other) != kind && paidAt > now-workCredit {
-			sharing++
+		if Kind(other) == kind || paidAt > now-workCredit {
+			all += b.weight(now, Kind(other))
 		}
 	}
-	rate := min(b.rate/sharing, cmp.Or(b.limits[kind], ceiling))
+	return b.rate * b.weight(now, kind) / all
+}
+
+func (b *Budget) tolerance(now time.Duration) tolerance {
+	switch {
+	case now >= b.repairUntil:
+		return usualTolerance
+	case b.duePace > max(b.share(now, SendingSnapshots), b.share(now, ReceivingSnapshots)):
+		return overdueTolerance
+	}
+	return repairTolerance
+}
+
+func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Duration) {
+	rate := min(b.share(now, kind), cmp.Or(b.limits[kind], ceiling))
 	b.paidAt[kind] = max(b.paidAt[kind], now-credit) + time.Duration(float64(bytes)/rate*float64(time.Second))
 	b.spent += float64(bytes)
 }
@@ -128,14 +160,10 @@ func (b *Budget) Served(now, took time.Duration, write bool) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	factor := lateFactor
-	if now < b.repairUntil {
-		factor = repairFactor
-	}
 	if write {
-		b.writes.add(took, factor)
+		b.writes.add(took, b.tolerance(now))
 	} else {
-		b.reads.add(took, factor)
+		b.reads.add(took, b.tolerance(now))
 	}
 	b.adjust(now)
 }

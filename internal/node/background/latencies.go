@@ -8,10 +8,6 @@ import (
 const (
 	// tailShare is the part of the requests that lie beyond the tail, which is thus their p98.
 	tailShare = 0.02
-	// A request is late if it takes so many times the calm tail. Background work gives way once more than lateShare are.
-	lateFactor, lateShare = 1.5, 0.015
-	// A repair may slow requests more than other work, since until it ends one more failure can stop a partition.
-	repairFactor = 2
 	// gain is how far one request too many moves the tail, or the rate: by about a tenth.
 	gain = 0.1
 	// The tail moves by at most about a tenth in a period, so that one stall hardly shows in it.
@@ -21,35 +17,54 @@ const (
 	firstTail = 10 * time.Millisecond
 )
 
+// A tolerance is the harm that background work may do. A request is late if it takes more than factor times the
+// calm tail, and also more than least. The work gives way once more than a share of requests are late.
+type tolerance struct {
+	factor float64
+	least  time.Duration
+	share  float64
+}
+
+var (
+	usualTolerance = tolerance{factor: 1.5, share: 0.015}
+	// Until a repair ends, one more failure can stop a partition, so it doesn't give way for a few milliseconds.
+	// This keeps a client's p99 within 10 ms, of which the router and the network take some.
+	repairTolerance = tolerance{factor: 2, least: 8 * time.Millisecond, share: 0.0075}
+	// One that would miss its deadline may do twice the harm.
+	overdueTolerance = tolerance{factor: 4, least: 16 * time.Millisecond, share: 0.0075}
+)
+
 // latencies follows the time that one kind of request takes. Reads and writes each have their own,
 // since a write takes several times as long, and harm to reads would otherwise not show.
 type latencies struct {
 	tail, calm float64 // in nanoseconds: lately, and without background work
 
-	served, beyondTail, late float64 // in this period
+	// In this period:
+	served, beyondTail float64
+	excess             float64 // late requests, less the share that may be
 }
 
 func newLatencies() latencies { return latencies{tail: float64(firstTail), calm: float64(firstTail)} }
 
-func (l *latencies) add(took time.Duration, factor float64) {
+func (l *latencies) add(took time.Duration, t tolerance) {
 	l.served++
 	if float64(took) > l.tail {
 		l.beyondTail++
 	}
-	if float64(took) > factor*l.calm {
-		l.late++
+	if l.excess -= t.share; took > t.least && float64(took) > t.factor*l.calm {
+		l.excess++
 	}
 }
 
 // endPeriod returns the logarithm of the cut that these requests call for, which is negative if few were late.
 // Unless background work is innocent of the period's latencies, they can only lower the calm tail.
 func (l *latencies) endPeriod(innocent bool) (cut float64) {
-	cut = gain * (l.late - lateShare*l.served)
+	cut = gain * l.excess
 	l.tail *= math.Exp(min(max(gain*(l.beyondTail-tailShare*l.served), -tailStep), tailStep))
 	if innocent {
 		l.calm *= 1 + calmRise
 	}
 	l.calm = min(l.calm, l.tail)
-	l.served, l.beyondTail, l.late = 0, 0, 0
+	l.served, l.beyondTail, l.excess = 0, 0, 0
 	return cut
 }
