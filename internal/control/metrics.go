@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,20 +36,24 @@ func gauge(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	electedGauge    = gauge("elected", "1 on the elected control process, which alone has the gauges of the cluster.")
-	catalogGauge    = gauge("catalog_bytes", "Size of this process's copy of the catalog, with about five minutes of its history.")
-	nodesGauge      = gauge("nodes", "Storage nodes, by state: up, down, draining, slow or disk_full.", "state")
-	tablesGauge     = gauge("tables", "Tables.")
-	partitionsGauge = gauge("partitions", "Partitions.")
-	unhealthyGauge  = gauge("unhealthy_partitions", "Partitions with fewer than three replicas up and caught up.")
-	leaderlessGauge = gauge("leaderless_partitions", "Partitions with no known leader.")
-	uncomparedGauge = gauge("uncompared_partitions", "Partitions whose replicas have yet to be compared after an upgrade, or on an operator's order.")
-	disputedGauge   = gauge("disputed_partitions", "Partitions with items that are refused because their replicas differed.")
-	movesGauge      = gauge("moves", "Replicas being moved.")
-	heldUpGauge     = gauge("backups_held_up", "Backups, restores and deletions of backups that are failing, and being tried again.")
-	overdueGauge    = gauge("backup_overdue", "1 if the newest complete scheduled backup began more than twice --backup-every ago.")
-	processesGauge  = gauge("processes", "Routers and control processes, by state: up, waiting or down.", "role", "state")
-	hurtingGauge    = gauge("hurting_tables", "Tables that are unavailable, in whole or part, and others that have requests refused.", "how")
+	electedGauge     = gauge("elected", "1 on the elected control process, which alone has the gauges of the cluster.")
+	catalogGauge     = gauge("catalog_bytes", "Size of this process's copy of the catalog, with about five minutes of its history.")
+	nodesGauge       = gauge("nodes", "Storage nodes, by state: up, down, draining, slow or disk_full.", "state")
+	tablesGauge      = gauge("tables", "Tables.")
+	partitionsGauge  = gauge("partitions", "Partitions.")
+	unhealthyGauge   = gauge("unhealthy_partitions", "Partitions with fewer than three replicas up and caught up.")
+	leaderlessGauge  = gauge("leaderless_partitions", "Partitions with no known leader.")
+	uncomparedGauge  = gauge("uncompared_partitions", "Partitions whose replicas have yet to be compared after an upgrade, or on an operator's order.")
+	disputedGauge    = gauge("disputed_partitions", "Partitions with items that are refused because their replicas differed.")
+	movesGauge       = gauge("moves", "Replicas being moved.")
+	twoReplicasGauge = gauge("two_replica_partitions", "Partitions that serve with two replicas, since the third's node is down or has lost its disk.")
+	repairBytesGauge = gauge("repair_bytes", "Bytes to copy until they have three.")
+	repairTimeGauge  = gauge("repair_seconds", "Expected time until then, if no node returns. It is +Inf if they can't all be rebuilt.")
+	fullestGauge     = gauge("fullest_disk_ratio", "How full the fullest node that is up is. No replica is moved to a node beyond 0.8.")
+	heldUpGauge      = gauge("backups_held_up", "Backups, restores and deletions of backups that are failing, and being tried again.")
+	overdueGauge     = gauge("backup_overdue", "1 if the newest complete scheduled backup began more than twice --backup-every ago.")
+	processesGauge   = gauge("processes", "Routers and control processes, by state: up, waiting or down.", "role", "state")
+	hurtingGauge     = gauge("hurting_tables", "Tables that are unavailable, in whole or part, and others that have requests refused.", "how")
 
 	tableRequests = prometheus.NewDesc("heatsink_table_requests_total",
 		"Requests for items, of the tables that have lately been busiest or worst off.", []string{"table", "outcome"}, nil)
@@ -107,6 +112,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit(uncomparedGauge, c.UncomparedPartitions)
 	emit(disputedGauge, c.DisputedPartitions)
 	emit(movesGauge, c.Moves)
+	collectRepairs(out, c)
 	emit(heldUpGauge, uint32(len(l.sets.HeldUp())))
 	var overdue uint32
 	if g.service.cfg.Schedule.Overdue(schedule, g.service.time.date()) {
@@ -148,4 +154,23 @@ func nodeState(n *wire.NodeStatus) string {
 		return "slow"
 	}
 	return "up"
+}
+
+func collectRepairs(out chan<- prometheus.Metric, c *wire.ClusterStatus) {
+	emit := func(desc *prometheus.Desc, value float64) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value)
+	}
+	seconds, fullest := float64(c.Repairs.GetEndSeconds()), 0.0
+	if c.Repairs.GetObstacle() != "" {
+		seconds = math.Inf(1)
+	}
+	for _, n := range c.Nodes {
+		if n.Up && n.DiskSize > 0 {
+			fullest = max(fullest, float64(n.DiskUsed)/float64(n.DiskSize))
+		}
+	}
+	emit(twoReplicasGauge, float64(c.Repairs.GetPartitions()))
+	emit(repairBytesGauge, float64(c.Repairs.GetBytes()))
+	emit(repairTimeGauge, seconds)
+	emit(fullestGauge, fullest)
 }

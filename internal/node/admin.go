@@ -131,6 +131,9 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	}
 	alive, dead := n.mesh.census()
 	report.PeersUp, report.PeersDown = uint32(len(alive)), dead
+	if space := n.space.Load(); space != nil {
+		report.DiskSize, report.DiskUsed = space.Size(), space.Stored
+	}
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {
@@ -164,6 +167,7 @@ func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
 	}
 	n.mesh.controlAnswered(ack.KeepWatching)
 	n.cutOff.Store(ack.CutOff)
+	n.background.SetDuePace(ack.DuePace)
 	n.refillsToBegin.Store(ack.RefillsToBegin)
 	if ack.Nodes != nil {
 		n.allNodes.set(ack.Nodes)

@@ -129,11 +129,10 @@ func (n *node) watchRoom() {
 	}
 }
 
-// weighLogs is apart from watchRoom, since it may wait for the disk.
-func (n *node) weighLogs() {
-	const every = 5 * time.Second
-	for wait.For(n.life, every) {
-		n.roomWithoutLogs.Store(n.disk.RoomWithoutLogs())
+// weighStore is apart from watchRoom, since it may wait for the disk.
+func (n *node) weighStore() {
+	for wait.For(n.life, reportEvery) {
+		n.space.Store(new(n.disk.Space()))
 	}
 }
 

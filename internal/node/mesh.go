@@ -251,6 +251,17 @@ func (m *mesh) send(address string, message *wire.PeerMessage) {
 	}
 }
 
+// queuedFor returns the size of the messages that wait to be sent to the address.
+func (m *mesh) queuedFor(address string) int64 {
+	m.mu.RLock()
+	l := m.messages[address]
+	m.mu.RUnlock()
+	if l == nil {
+		return 0
+	}
+	return l.outbox.Bytes()
+}
+
 // heard takes a batch of messages from the address, and the gap that it asks for.
 func (m *mesh) heard(address string, gap int64) {
 	m.mu.RLock()

@@ -92,6 +92,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	}
 	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second", s.Traffic.Served, s.Traffic.Refused, s.Traffic.Unavailable)
 	p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
+	if r := s.Repairs; r.Partitions > 0 {
+		p.line("Repairs:     %d partitions have two replicas, with %s to copy; %s", r.Partitions, size(r.Bytes), r.Summary)
+	}
 	if cells := cellsOf(s.Nodes); len(cells) > 1 {
 		p.line("Cells:       %d; %d partitions have yet to be moved into theirs", len(cells), s.PartitionsAstray)
 	}
@@ -159,7 +162,7 @@ func showMembers(p *page, s inspect.Cluster) {
 	for _, m := range s.Processes {
 		p.row(m.Address, m.Role, state(m.State, m.SilentSeconds), m.Version)
 	}
-	cells, heading := cellsOf(s.Nodes), "\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S\tVERSION"
+	cells, heading := cellsOf(s.Nodes), "\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S\tVERSION\tDISK"
 	divided := len(cells) > 1
 	if divided {
 		showCells(p, cells)
@@ -167,10 +170,17 @@ func showMembers(p *page, s inspect.Cluster) {
 	}
 	p.line("%s", heading)
 	for _, n := range s.Nodes {
-		row := []any{n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), n.Load, n.Version}
+		row := []any{n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), n.Load, n.Version, diskFilled(n)}
 		if divided {
 			row = append(row, n.Cell)
 		}
 		p.row(row...)
 	}
+}
+
+func diskFilled(n inspect.Node) string {
+	if n.DiskSize == 0 {
+		return "?"
+	}
+	return fmt.Sprintf("%.0f%%", 100*float64(n.DiskUsed)/float64(n.DiskSize))
 }

@@ -20,6 +20,7 @@ type Census struct {
 	tables, indexes uint32
 	health          health
 	inOneZone       uint32
+	withTwo         uint32            // replicas
 	down            map[string]uint32 // leaderless partitions, by table
 
 	uncompared, disputed uint32 // partitions
@@ -49,6 +50,9 @@ func (c *Census) add(now time.Duration, t *table) {
 		if c.controller.nodes.majorityInOneZone(p.route.Desc) {
 			c.inOneZone++
 		}
+		if c.controller.nodes.hasLostMember(now, p) && c.controller.nodes.led(now, p) {
+			c.withTwo++
+		}
 		if p.uncompared && t.takesRequests() {
 			c.uncompared++
 		}
@@ -75,6 +79,9 @@ func (c *Census) Status(now time.Duration) *wire.ClusterStatus {
 	status.Partitions, status.UnhealthyPartitions, status.LeaderlessPartitions = c.health.all, c.health.unhealthy, c.health.leaderless
 	if status.Zones = s.nodes.zones(); status.Zones >= zonesForSafety {
 		status.PartitionsInOneZone = c.inOneZone
+	}
+	if c.withTwo > 0 {
+		status.Repairs = s.nodes.describeRepairs(now, c.withTwo)
 	}
 	status.UncomparedPartitions, status.DisputedPartitions = c.uncompared, c.disputed
 	disputed := slices.Compact(slices.Sorted(slices.Values(c.disputedTables)))

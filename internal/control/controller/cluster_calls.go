@@ -206,6 +206,9 @@ func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
 			c.Waiting = append(c.Waiting, n.waiting)
 		}
 	}
+	if s.placement.OutOfRoom() {
+		c.Waiting = append(c.Waiting, "replicas must leave their nodes, and would fill every other disk past 80%: add nodes, or delete data")
+	}
 	if foreign := s.Escrow.strangers.foreign(); len(foreign) > 0 {
 		c.Waiting = append(c.Waiting, "control turns away "+someOf(foreign)+`: they belong to another cluster with the same secrets, so "heatsink found" has been run twice. See docs/runbooks/old-catalog.md`)
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,7 @@ type Policy struct {
 	Ceiling       uint64        `default:"500" help:"Hard limit of one partition, in units a second, reads and writes together."`
 	DefaultBudget uint64        `default:"2000" help:"Read budget and write budget, in units a second, of a PAY_PER_REQUEST table that names none."`
 	SplitBytes    uint64        `default:"1073741824" help:"Size at which a partition splits."`
-	Grace         time.Duration `default:"20s" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere."`
+	Grace         time.Duration `placeholder:"TIME" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere (default: as long as the rebuild would take, from 20s to 30m)."`
 	MergeAfter    time.Duration `default:"5m" help:"How long partitions that were split for heat stay apart once they have cooled."`
 }
 
@@ -91,7 +92,7 @@ func newController(cfg Config) *Controller {
 	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.placement.SetCellSize(cfg.cellSize())
-	s.placement.SetGrace(cfg.Grace)
+	s.placement.SetGrace(cmp.Or(cfg.Grace, leastGrace), cmp.Or(cfg.Grace, mostGrace))
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.decisions = newDecisions(s.out, &s.uptime, s.date)
 	s.earlier = &earlierWrites{
@@ -104,7 +105,7 @@ func newController(cfg Config) *Controller {
 	for _, address := range cfg.Controls {
 		s.processes.byAddress[address] = &process{Process: &wire.Process{Role: wire.Process_CONTROL, Address: address}}
 	}
-	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
+	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, placement: s.placement, out: s.out, log: cfg.Log}
 	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
 	s.history.allows = s.Levels.allows
 	s.tables = newTableSet(s.out, s.changes)

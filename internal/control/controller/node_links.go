@@ -46,7 +46,7 @@ func (ns *nodeSet) suspectLinks(n *node) []string {
 	return slices.DeleteFunc(cut, func(other string) bool { return len(ns.placement.CutFrom(other)) > own })
 }
 
-// TellOfLinks completes the acknowledgement of a report that has been taken.
+// TellOfLinks completes the acknowledgement of a report that has been taken, with what the node is to do about its peers.
 //
 // A node is to go on watching a peer that it misses, even once they share no partition. Or else the
 // evidence of a cut would end with its cure, and the next replicas would be put across it again.
@@ -55,5 +55,5 @@ func TellOfLinks(s *Controller, address string, ack *wire.NodeReportAck) {
 	for peer := range n.missing {
 		ack.KeepWatching = append(ack.KeepWatching, peer)
 	}
-	ack.CutOff = s.nodes.cutOff(n)
+	ack.CutOff, ack.DuePace = s.nodes.cutOff(n), s.placement.DuePace(address)
 }

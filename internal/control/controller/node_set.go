@@ -19,6 +19,8 @@ const (
 	resyncEvery = 5 * time.Second
 	// auditEvery, or up to twice that, every node reports in full, so no misunderstanding lasts.
 	auditEvery = 5 * time.Minute
+	// Without --grace, the wait for a node follows its data. The least outlasts a restart, and the most bounds the time with two replicas.
+	leastGrace, mostGrace = 20 * time.Second, 30 * time.Minute
 	// maxLost bounds the list that every acknowledgement carries. The oldest have long been replaced.
 	maxLost = 256
 )
@@ -36,6 +38,8 @@ type node struct {
 	stopping    bool
 	slow        bool
 	diskFull    bool
+	diskSize    int64 // or zero if it hasn't said
+	diskUsed    int64
 	fullSince   time.Duration // while it is
 	waiting     string        // what one of its replicas waits for
 	refillsDue  time.Duration // by when they should have begun, if its store has changed
@@ -77,7 +81,6 @@ type nodeSet struct {
 	cutOffAt  time.Duration // when nearly all were last silent
 	replaced  int           // as of the last review: dead, with nothing left on them
 
-	grace     time.Duration
 	placement *placement.Cluster
 	history   *history
 	out       *outbox
@@ -147,7 +150,11 @@ func (ns *nodeSet) nearlyAllSilent(now time.Duration) bool {
 // overdue reports whether a silent node has had its grace. That begins anew after a blackout: the first nodes
 // to be heard again would otherwise be told to rebuild everything that the others hold.
 func (ns *nodeSet) overdue(now time.Duration, n *node) bool {
-	return n.condition == placement.Dead || now-max(n.heard, ns.cutOffAt) >= ns.grace
+	return n.condition == placement.Dead || now >= ns.graceEnds(n)
+}
+
+func (ns *nodeSet) graceEnds(n *node) time.Duration {
+	return max(n.heard, ns.cutOffAt) + ns.placement.Grace(n.identity().Address)
 }
 
 // assess tells placement what the node is good for.
@@ -160,7 +167,7 @@ func (ns *nodeSet) assess(now time.Duration, n *node) {
 		n.condition = placement.Silent
 	case n.record.Draining:
 		n.condition = placement.Draining
-	case n.diskFull && now-n.fullSince >= ns.grace:
+	case n.diskFull && (was == placement.Full || now-n.fullSince >= ns.placement.Grace(address)):
 		n.condition = placement.Full
 	case n.stopping || n.diskFull || n.unreachable || !n.synced || ns.cutOff(n):
 		n.condition = placement.Closed
@@ -224,6 +231,8 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	}
 	ns.hearOfPeers(now, n, report)
 	ns.assess(now, n)
+	n.diskSize, n.diskUsed = report.DiskSize, report.DiskUsed
+	ns.placement.SetDisk(address, n.diskSize, n.diskUsed)
 	ns.placement.SetCongestion(address, time.Duration(report.QueueingNs), time.Duration(report.PaceNs), report.Slow)
 	return n
 }
@@ -328,7 +337,7 @@ func (ns *nodeSet) describe(now time.Duration, n *node) *wire.NodeStatus {
 	u := ns.placement.Usage(n.identity().Address)
 	return &wire.NodeStatus{
 		Node: n.identity(), Zone: n.record.Zone, Up: n.up(now) && n.synced, Draining: n.record.Draining, Lost: ns.isLost(n),
-		DiskFull: n.diskFull, Slow: n.slow, CutFrom: ns.suspectLinks(n),
+		DiskFull: n.diskFull, DiskSize: n.diskSize, DiskUsed: n.diskUsed, Slow: n.slow, CutFrom: ns.suspectLinks(n),
 		Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
 		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()), Version: n.version, Cell: n.record.Membership.GetCell(),
 	}

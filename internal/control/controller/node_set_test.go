@@ -12,9 +12,10 @@ import (
 
 func testNodes(addresses ...string) *nodeSet {
 	ns := &nodeSet{
-		history: newHistory(new(outbox)), byAddress: map[string]*node{}, grace: 20 * time.Second,
+		history: newHistory(new(outbox)), byAddress: map[string]*node{},
 		placement: placement.New(rand.New(rand.NewPCG(1, 2))), out: new(outbox), log: slog.New(slog.DiscardHandler),
 	}
+	ns.placement.SetGrace(leastGrace, mostGrace)
 	for _, address := range addresses {
 		ns.heard(0, reportFrom(address, true))
 	}
@@ -34,7 +35,7 @@ func TestANodeFallsSilentDiesAndReturns(t *testing.T) {
 	}{
 		{silence - 1, nil, placement.Up},
 		{silence, nil, placement.Silent},
-		{ns.grace, nil, placement.Dead},
+		{leastGrace, nil, placement.Dead},
 		{time.Minute, reportFrom("a", false), placement.Closed}, // it may have missed anything
 		{time.Minute, reportFrom("a", true), placement.Up},
 	} {
@@ -65,7 +66,7 @@ func TestAfterABlackoutEveryNodeHasItsGraceAnew(t *testing.T) {
 			}
 		}
 		ns.review(now)
-		if dead, want := ns.byAddress["f"].condition == placement.Dead, now >= 4*time.Minute+ns.grace-time.Second; dead != want {
+		if dead, want := ns.byAddress["f"].condition == placement.Dead, now >= 4*time.Minute+leastGrace-time.Second; dead != want {
 			t.Fatalf("at %v the node that stays away is dead: %v", now, dead)
 		}
 	}

@@ -43,7 +43,7 @@ const (
 	mostTurns, turnSlack = 10, time.Second
 )
 
-// Weights say nothing of how much a disk can hold, so one that had to be relieved would be filled again at once, and so on.
+// A disk can also be full for want of inodes or compactions, which its size doesn't show. Once relieved, it would be filled again at once.
 // For a while it is given no more than a part of what it then held.
 const overfilledRest, overfilledPart = time.Hour, 0.75
 
@@ -131,7 +131,7 @@ func (pl *plan) balance() {
 		if n.condition == Full {
 			n.overfilledUntil = pl.now + overfilledRest
 		}
-		if place := (cellZone{n.cell, n.zone}); n.condition == Up && !n.congestion.slow && inZone[place] < targetsPerZone {
+		if place := (cellZone{n.cell, n.zone}); n.condition == Up && !n.congestion.slow && n.fits(nil) && inZone[place] < targetsPerZone {
 			inZone[place]++
 			targets = append(targets, n)
 		}

@@ -65,7 +65,9 @@ type Cluster struct {
 	moves      int
 	refills    refills
 	reports    uint64 // of congestion, so far
-	grace      time.Duration
+	repairs    repairs
+	leastGrace time.Duration
+	mostGrace  time.Duration
 	planned    time.Duration // when the last plan was made
 	cells      cells
 	homes      homes
@@ -80,6 +82,9 @@ type node struct {
 	cuts             map[*node]*cut // each is in the maps of both its ends
 	leaders          int
 	bytes            int64
+	disk             disk
+	beingRepaired    lack // its replicas that are being refilled, or rebuilt elsewhere
+	leaving          int  // replicas that are being moved off it
 	held, led        weight
 	traffic          int // of the moves that it sends or receives
 	refillTraffic    int // the part of that which is its own refills
@@ -160,13 +165,7 @@ func (c *Cluster) node(address string) *node {
 // Usage returns what a node holds. Replicas includes those that are still leaving it.
 func (c *Cluster) Usage(address string) Usage {
 	n := c.node(address)
-	u := Usage{len(n.partitions), n.leaders, len(n.peers), n.bytes, max(0, n.led.heat*loadUnit)}
-	for _, p := range c.stepping {
-		if p.step.kind == Move && p.step.from == n && !slices.Contains(p.seats, n) {
-			u.Replicas++
-		}
-	}
-	return u
+	return Usage{len(n.partitions) + n.leaving, n.leaders, len(n.peers), n.bytes, max(0, n.led.heat*loadUnit)}
 }
 
 // Moves returns the number of replicas that are being moved.
@@ -294,12 +293,21 @@ func (c *Cluster) count(p *partition, sign int) {
 	}
 	if p.refill != nil {
 		c.refills.count += sign
+		p.refill.beingRepaired.add(lack{1, p.Bytes}, sign)
+		p.refill.disk.arriving += int64(sign) * p.Bytes
 		p.refill.traffic += sign * p.traffic()
 		p.refill.refillTraffic += sign * p.traffic()
 	}
 	if p.step != nil && p.step.kind == Move {
 		c.moves += sign
 		p.step.to.traffic += sign * p.traffic()
+		p.step.to.disk.arriving += int64(sign) * p.Bytes
+		if p.step.from != nil {
+			p.step.from.leaving += sign
+		}
+		if p.step.repairs {
+			p.step.from.beingRepaired.add(lack{1, p.Bytes}, sign)
+		}
 		if p.sender != nil {
 			p.sender.traffic += sign * p.traffic()
 		}

@@ -95,9 +95,13 @@ func (c *Cluster) failures(p *partition, n *node) (count int) {
 	return count
 }
 
-// obstacles counts the reasons to expect that a replica on n would be of no use to the others.
+// obstacles counts the reasons to expect that a replica on n would be of no use to the others. A disk without room outweighs any cuts.
 func (c *Cluster) obstacles(p *partition, n *node, others []*node) int {
-	return n.cutFrom(others...) + c.failures(p, n)/hopelessAfter
+	count := n.cutFrom(others...) + c.failures(p, n)/hopelessAfter
+	if p != nil && !n.fits(p) {
+		count += Replicas
+	}
+	return count
 }
 
 // mendCuts sees to the replicas that have been cut from their leaders for the grace.
@@ -108,7 +112,7 @@ func (pl *plan) mendCuts() {
 			continue
 		}
 		for _, p := range slices.Clone(n.partitions) {
-			if k := n.cuts[p.leader]; k == nil || pl.now-k.since < pl.grace || !p.steerable() || pl.now < p.stayUntil {
+			if k := n.cuts[p.leader]; k == nil || pl.now-k.since < pl.grace(n) || !p.steerable() || pl.now < p.stayUntil {
 				continue
 			}
 			if attempts++; pl.moves >= maxMoves/2 || attempts > maxAttempts {

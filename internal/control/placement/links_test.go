@@ -8,7 +8,7 @@ import (
 
 func newWorldWithGrace(t *testing.T, nodes int) *world {
 	w := newWorld(t, nodes, 3)
-	w.SetGrace(20 * time.Second)
+	w.SetGrace(20*time.Second, 20*time.Second)
 	w.addTable(24)
 	w.settle()
 	return w

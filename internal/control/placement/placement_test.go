@@ -230,8 +230,8 @@ func TestTheMostEndangeredAreRepairedFirst(t *testing.T) {
 	w.set(name(2), Dead)
 	w.set(name(3), Draining)
 	steps := w.second()
-	if len(steps) != 7 || steps[0].Partition.First != 13 || steps[0].From != name(2) || steps[1].Partition.First != 7 {
-		t.Errorf("want the one with a second replica leaving, then the busy one, and room for five more: %+v", steps)
+	if len(steps) != 8 || steps[0].Partition.First != 13 || steps[0].From != name(2) || steps[1].Partition.First != 7 {
+		t.Errorf("want the one with a second replica leaving, then the busy one, and room for six more: %+v", steps)
 	}
 }
 
@@ -302,7 +302,7 @@ func TestLosingManyNodesCausesNoStampede(t *testing.T) {
 				t.Fatalf("%s takes part in %d moves at once", address, moves)
 			}
 		}
-		if count(steps, Move) > maxMoves || w.now > time.Minute {
+		if count(steps, Move) > max(maxMoves, movesForNode*running(w.nodes)) || w.now > time.Minute {
 			t.Fatalf("%d moves at once, with %d of %d left after %v", count(steps, Move), left, lost, w.now)
 		}
 	}

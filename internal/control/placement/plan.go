@@ -33,7 +33,7 @@ const (
 	heaviestMove   = urgentTraffic / 4
 	// Size alone counts for less: nodes pace the bytes themselves, and one needs about eight snapshots at once to keep its disk busy.
 	largestMove = urgentTraffic / 8
-	// maxMoves bounds the load on the network between zones when many nodes are lost at once.
+	// maxMoves bounds the load on the network between zones. A large cluster's evacuations may have more: see movesForNode.
 	maxMoves = 512
 	// maxAttempts bounds the searches for a target in one Plan.
 	maxAttempts = 2 * maxMoves
@@ -76,8 +76,9 @@ func (p *partition) trafficOf(repair bool) int {
 	return min(int(min(w.bulk, largestMove)+w.heat), heaviestMove)
 }
 
-// Plan returns the steps to take now: repairs, then drains, then steps around cut links, then moves between zones, off slow nodes and between cells, then whatever improves the balance.
+// Plan returns the steps to take now: repairs, then drains, then steps around cut links, then moves between zones, off overfilled disks and slow nodes, and between cells, then whatever improves the balance.
 func (c *Cluster) Plan(now time.Duration) []Step {
+	elapsed := now - c.planned
 	c.planned = now
 	for _, p := range slices.Clone(c.stepping) {
 		if !p.step.begun && now > p.step.deadline {
@@ -85,9 +86,11 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 		}
 	}
 	plan := &plan{Cluster: c, now: now}
+	plan.surveyRepairs(elapsed)
 	plan.evacuate()
 	plan.mendCuts()
 	plan.separate()
+	plan.relieveDisks()
 	plan.leaveSlowNodes()
 	plan.reviewHomes()
 	plan.bringHome()
@@ -225,7 +228,7 @@ func (pl *plan) evacuate() {
 	kept := map[*node]bool{} // those whose refills no other node can take
 	attempts := 0
 	for _, e := range pl.evacuees() {
-		if pl.moves >= maxMoves || attempts >= maxAttempts {
+		if pl.moves >= max(maxMoves, movesForNode*pl.repairs.running) || attempts >= maxAttempts {
 			return
 		}
 		traffic := e.trafficOf(e.lacks(e.from))
@@ -249,9 +252,11 @@ func (pl *plan) evacuate() {
 			return 1
 		})
 		switch others := e.without(e.from); {
-		case e.refill != nil && (to.condition != Up || to.refillTraffic > 0 || to.sharesZone(others) > e.from.sharesZone(others)):
+		case e.refill != nil && (to.condition != Up || !to.fits(e.partition) || to.refillTraffic > 0 || to.sharesZone(others) > e.from.sharesZone(others)):
 			kept[e.from] = true
 		case to.condition != Up || noBetter(to) || to.cutFrom(e.leader) > 0:
+		case !to.fits(e.partition):
+			pl.repairs.outOfRoom = true
 		case !free(to):
 			awaited[to] = true
 		case e.refill != nil:

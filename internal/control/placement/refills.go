@@ -33,7 +33,7 @@ func (pl *plan) mayLeave(p *partition, n *node) bool {
 	if p.refill != n {
 		return p.steerable() && n.mustEmpty()
 	}
-	return pl.refills.spread && n.backlogged() && pl.now >= max(p.refillSince+min(pl.grace, refillPatience), p.stayUntil) && p.led()
+	return pl.refills.spread && n.backlogged() && pl.now >= max(p.refillSince+min(pl.leastGrace, refillPatience), p.stayUntil) && p.led()
 }
 
 func (n *node) mustEmpty() bool {

@@ -68,7 +68,7 @@ func TestRefillsHoldUpNoRepair(t *testing.T) {
 func TestALongRefillIsDealtOutOverItsZoneAfterADeadNodesReplicas(t *testing.T) {
 	w := newWorld(t, 15, 3)
 	w.fill(2500)
-	w.SetGrace(10 * time.Minute)
+	w.SetGrace(10*time.Minute, 10*time.Minute)
 	w.SpreadRefills(true)
 	wiped, dead := name(0), name(3)
 	w.wipe(wiped)

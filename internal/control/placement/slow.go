@@ -1,9 +1,6 @@
 package placement
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // A node that is far later than its peers hands over what it leads, and says that it is slow until it has passed a probe (package peers).
 // Meanwhile it gets no leaders, and replicas only for want of another node or zone. After the grace its replicas are moved, as a dead node's are.
@@ -13,9 +10,6 @@ import (
 // fewSlow bounds the part of a cluster that is emptied: one node in so many, or one in all.
 // If more are slow, the cause is probably one that they share, and the rest couldn't carry their load.
 const fewSlow = 5
-
-// SetGrace says for how long a node may be slow before its replicas are moved.
-func (c *Cluster) SetGrace(grace time.Duration) { c.grace = grace }
 
 // staySlow returns the nodes that have had their grace. That begins anew while too many are slow.
 func (pl *plan) staySlow() (slow []*node) {
@@ -27,7 +21,7 @@ func (pl *plan) staySlow() (slow []*node) {
 		}
 	}
 	few := len(slow) <= max(1, running(pl.nodes)/fewSlow)
-	return slices.DeleteFunc(slow, func(n *node) bool { return !n.slowness.persists(few, n, pl.now, pl.grace) })
+	return slices.DeleteFunc(slow, func(n *node) bool { return !n.slowness.persists(few, n, pl.now, pl.grace(n)) })
 }
 
 func (pl *plan) leaveSlowNodes() {

@@ -10,7 +10,7 @@ const testGrace = 20 * time.Second
 
 func newSlowWorld(t *testing.T, nodes int) *world {
 	w := newWorld(t, nodes, 3)
-	w.SetGrace(testGrace)
+	w.SetGrace(testGrace, testGrace)
 	w.addTable(6 * nodes)
 	w.settle()
 	return w

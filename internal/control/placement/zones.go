@@ -57,7 +57,7 @@ func (pl *plan) chooseFree(p *partition, from *node, traffic int) *node {
 // openZones returns a node that can take replicas for each of a few zones. So many are enough to hold one that a partition lacks.
 func (c *Cluster) openZones(now time.Duration) (nodes []*node) {
 	for _, n := range c.nodes {
-		if n.condition == Up && !n.mayFillAgain(now) && n.sharesZone(nodes) == 0 {
+		if n.condition == Up && n.fits(nil) && !n.mayFillAgain(now) && n.sharesZone(nodes) == 0 {
 			if nodes = append(nodes, n); len(nodes) == Replicas {
 				break
 			}
@@ -70,7 +70,7 @@ func (c *Cluster) openZones(now time.Duration) (nodes []*node) {
 func (p *partition) separableFrom(n *node, zones []*node) bool {
 	shared := n.sharesZone(p.seats)
 	return shared > 0 && !p.degraded() && slices.ContainsFunc(zones, func(to *node) bool {
-		return to.sharesZone(p.seats) < shared && !slices.Contains(p.seats, to)
+		return to.sharesZone(p.seats) < shared && !slices.Contains(p.seats, to) && to.fits(p)
 	})
 }
 

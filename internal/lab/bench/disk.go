@@ -86,7 +86,7 @@ type diskRun struct {
 func (b *Disk) play(ctx context.Context, r *rig) error {
 	r.flags.NodeFlag = slices.Insert(r.flags.NodeFlag, 0, fmt.Sprint("--cache=", b.Memory/2))
 	if slices.Contains(b.Parts, zonePart) {
-		r.flags.ControlFlag = slices.Insert(r.flags.ControlFlag, 0, fmt.Sprint("--grace=", zoneGrace))
+		r.flags.ControlFlag = slices.Insert(r.flags.ControlFlag, 0, "--grace=24h")
 	}
 	remove, err := r.lendBackupFolder()
 	defer remove()

@@ -70,14 +70,20 @@ func (b *Disk) judge(r *report.Report, trials []*trial) {
 		}
 	}
 	r.Table("Ordinary requests' p99, ms", "reads, calm", "disturbed", "writes, calm", "disturbed", "the worse ratio", "refused")
-	for i, t := range trials {
-		if strings.HasPrefix(t.Name, calmBefore) {
-			b.judgeDisturbance(r, t, trials[i+1])
+	var slowest []comparison
+	for i, calm := range trials {
+		if name, is := strings.CutPrefix(calm.Name, calmBefore); is {
+			for _, t := range trials[i+1:] {
+				if t.Name == name || name == zonePart && t.Name == outageTrial {
+					slowest = append(slowest, b.judgeDisturbance(r, calm, t))
+				}
+			}
 		}
 	}
+	stageTable(r, "calm", "disturbed", slowest...)
 }
 
-func (b *Disk) judgeDisturbance(r *report.Report, calm, disturbed *trial) {
+func (b *Disk) judgeDisturbance(r *report.Report, calm, disturbed *trial) comparison {
 	measured := func(t *trial) samples { return t.of(ordinary).during(window{b.WarmUp, t.Plan.Duration}) }
 	name, before, during := disturbed.Name, measured(calm), measured(disturbed)
 	refused := checkServed(r, name+": no ordinary request is refused", during)
@@ -90,10 +96,12 @@ func (b *Disk) judgeDisturbance(r *report.Report, calm, disturbed *trial) {
 	if name == "tournament" {
 		limit = storedSurgeLimit
 	}
-	if name == zonePart || name == "refill" {
+	switch name {
+	case outageTrial: // no pace of repairs can change this
+	case zonePart, "refill":
 		met := reads <= max(limit*calmReads, repairLimit) && writes <= max(limit*calmWrites, repairLimit)
 		r.Check(met, fmt.Sprintf("%s: their p99 rises at most %v times, or to %v ms", name, limit, repairLimit), "%v times, to %v ms", ratio, max(reads, writes))
-	} else {
+	default:
 		r.Check(ratio <= limit, fmt.Sprintf("%s: their p99 rises at most %v times", name, limit), "%v", ratio)
 	}
 	r.Row(name, calmReads, reads, calmWrites, writes, ratio, refused)
@@ -103,4 +111,5 @@ func (b *Disk) judgeDisturbance(r *report.Report, calm, disturbed *trial) {
 	r.Figure(name+"_write_p99_ms", writes)
 	r.Figure(name+"_ratio", ratio)
 	r.Figure(name+"_refused", refused)
+	return comparison{name: name, calm: before, disturbed: during}
 }

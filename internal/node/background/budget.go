@@ -42,6 +42,8 @@ const (
 	replicas = 3
 	// During a repair, each direction of snapshots gets so many times the share of another kind.
 	repairWeight = 4
+	// The rate swings, so it must reach so many times the pace that is due for its mean to keep up.
+	headroom = 1.25
 )
 
 // A Budget is one node's. It is safe for concurrent use. A nil Budget limits nothing.
@@ -57,6 +59,7 @@ type Budget struct {
 	began         time.Duration // the period
 	spent         float64       // bytes, in it
 	used          float64       // bytes a second, in the last few
+	lastBusy      time.Duration // when that was last above the floor
 	reads, writes latencies
 }
 
@@ -141,7 +144,7 @@ func (b *Budget) tolerance(now time.Duration) tolerance {
 	switch {
 	case now >= b.repairUntil:
 		return usualTolerance
-	case b.duePace > max(b.share(now, SendingSnapshots), b.share(now, ReceivingSnapshots)):
+	case headroom*b.duePace > max(b.share(now, SendingSnapshots), b.share(now, ReceivingSnapshots)):
 		return overdueTolerance
 	}
 	return repairTolerance
@@ -197,7 +200,10 @@ func (b *Budget) adjust(now time.Duration) {
 
 	// Work that is at the floor or below can't give way. So what requests take then is what they take without it.
 	const lumpiness = 1.25
-	innocent := b.used < lumpiness*floor
+	if b.used >= lumpiness*floor {
+		b.lastBusy = now
+	}
+	innocent := now - b.lastBusy
 	late := b.reads.endPeriod(innocent) + b.writes.endPeriod(innocent)
 	switch change := min(max(drift*periods-late, deepestCut), steepestRise*periods); {
 	case change >= 0:

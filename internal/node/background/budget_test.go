@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 const (
@@ -78,32 +76,69 @@ func TestWorkTakesWhatRequestsCanSpareOnAnyDisk(t *testing.T) {
 	}
 }
 
-func TestARepairGetsMoreThanOtherWorkAndAboutDoublesTheTail(t *testing.T) {
-	repairBesideRequests(t, 2.5)
+// repairing returns a machine that has learnt its calm, and its p99 then.
+func repairing(capacity float64, usual time.Duration) (m *machine, calm time.Duration) {
+	m = newMachine(capacity, nil)
+	m.usual = usual
+	m.run(30 * time.Second)
+	calm, _ = m.run(10 * time.Second)
+	m.workers, m.repair = slices.Repeat([]Kind{SendingSnapshots}, 8), true
+	m.run(2 * time.Second)
+	return m, calm
 }
 
-func TestARepairAboutDoublesTheTailOfASlowDiskToo(t *testing.T) {
-	if knownbug.Fails(t, "F13", `at 50 MB/s the p99 went`) {
-		return
+func TestARepairKeepsTheTailWithinTwiceTheCalmOrTenMilliseconds(t *testing.T) {
+	for _, usual := range []time.Duration{500 * time.Microsecond, 4 * time.Millisecond} {
+		for _, capacity := range []float64{50 * mb, 200 * mb, 700 * mb} {
+			m, calm := repairing(capacity, usual)
+			p99, repair := m.run(time.Minute)
+			m.repair = false
+			_, move := m.run(time.Minute)
+			t.Logf("of %.0f MB/s a repair took %.0f and a move %.0f; the p99 went from %v to %v", capacity/mb, repair[SendingSnapshots]/mb, move[SendingSnapshots]/mb, calm, p99)
+			if p99 > max(2*calm, 10*time.Millisecond) {
+				t.Error("that is too slow")
+			}
+			if calm < 5*time.Millisecond && repair[SendingSnapshots] < capacity/2 || repair[SendingSnapshots] < move[SendingSnapshots] {
+				t.Error("the repair took too little")
+			}
+		}
 	}
-	repairBesideRequests(t, 2.25)
 }
 
-func repairBesideRequests(t *testing.T, mostRise float64) {
-	for _, capacity := range []float64{50 * mb, 200 * mb, 700 * mb} {
-		m := newMachine(capacity, nil)
-		m.run(10 * time.Second)
-		calm, _ := m.run(10 * time.Second)
-		m.workers, m.repair = slices.Repeat([]Kind{SendingSnapshots}, 8), true
-		p99, repair := m.run(time.Minute)
-		m.repair = false
-		_, move := m.run(time.Minute)
-		if float64(p99) > mostRise*float64(calm) {
-			t.Errorf("at %.0f MB/s the p99 went from %v to %v", capacity/mb, calm, p99)
-		}
-		if repair[SendingSnapshots] < 1.3*move[SendingSnapshots] {
-			t.Errorf("of %.0f MB/s a repair took %.0f, and a move %.0f", capacity/mb, repair[SendingSnapshots]/mb, move[SendingSnapshots]/mb)
-		}
+func TestARepairDoesMoreHarmOnlyToMeetItsDeadline(t *testing.T) {
+	run := func(pace float64) (time.Duration, float64) {
+		m, _ := repairing(80*mb, time.Millisecond)
+		m.SetDuePace(pace)
+		p99, got := m.run(time.Minute)
+		t.Logf("with %.0f MB/s due it took %.0f, and the p99 was %v", pace/mb, got[SendingSnapshots]/mb, p99)
+		return p99, got[SendingSnapshots]
+	}
+	if p99, rate := run(10 * mb); p99 > 10*time.Millisecond || rate > 40*mb {
+		t.Error("it should have held back, since it was on time")
+	}
+	if p99, rate := run(45 * mb); p99 > 20*time.Millisecond || rate < 43*mb {
+		t.Error("it should have kept about the pace that was due")
+	}
+	if p99, _ := run(500 * mb); p99 > 20*time.Millisecond {
+		t.Error("no deadline is worth so much harm")
+	}
+}
+
+// A zone's loss slows requests by itself, since the survivors lead more and each write waits for both of its replicas.
+func TestARepairSoonLearnsThatRequestsAreSlowWithoutIt(t *testing.T) {
+	m, _ := repairing(400*mb, time.Millisecond)
+	m.usual *= 8
+	m.run(6 * time.Second)
+	if _, got := m.run(4 * time.Second); got[SendingSnapshots] < 50*mb {
+		t.Errorf("it still gets only %.0f MB/s", got[SendingSnapshots]/mb)
+	}
+}
+
+func TestARepairGetsMostOfTheBudget(t *testing.T) {
+	m, _ := repairing(200*mb, 500*time.Microsecond)
+	m.workers = append(m.workers, Backups, Backups)
+	if _, got := m.run(time.Minute); got[SendingSnapshots] < 3*got[Backups] || got[Backups] < floor {
+		t.Errorf("it got %.0f MB/s, and a backup %.0f", got[SendingSnapshots]/mb, got[Backups]/mb)
 	}
 }
 

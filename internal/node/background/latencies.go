@@ -11,8 +11,10 @@ const (
 	// gain is how far one request too many moves the tail, or the rate: by about a tenth.
 	gain = 0.1
 	// The tail moves by at most about a tenth in a period, so that one stall hardly shows in it.
-	// The calm tail rises ten times more slowly, or it would learn from the harm that has only just been stopped.
+	// At first the calm tail rises ten times more slowly, or it would learn from the harm that has only just been stopped.
 	tailStep, calmRise = 0.1, 0.01
+	// harmLasts is how long that harm is taken to last. If requests are still slow after it, something else is the cause.
+	harmLasts = time.Second
 	// firstTail is high, since the calm tail falls more quickly than it rises.
 	firstTail = 10 * time.Millisecond
 )
@@ -57,11 +59,13 @@ func (l *latencies) add(took time.Duration, t tolerance) {
 }
 
 // endPeriod returns the logarithm of the cut that these requests call for, which is negative if few were late.
-// Unless background work is innocent of the period's latencies, they can only lower the calm tail.
-func (l *latencies) endPeriod(innocent bool) (cut float64) {
+// It is told for how long background work has been innocent of the latencies. Unless it is, they can only lower the calm tail.
+func (l *latencies) endPeriod(innocent time.Duration) (cut float64) {
 	cut = gain * l.excess
 	l.tail *= math.Exp(min(max(gain*(l.beyondTail-tailShare*l.served), -tailStep), tailStep))
-	if innocent {
+	if innocent > harmLasts {
+		l.calm *= 1 + tailStep
+	} else if innocent > 0 {
 		l.calm *= 1 + calmRise
 	}
 	l.calm = min(l.calm, l.tail)

@@ -49,11 +49,15 @@ func (fs *followers) reviewBacklogs(now time.Duration) {
 	}
 }
 
-// shouldGiveUp reports whether writes are refused for want of room, while the log is kept for a follower that is down and could do without it.
-// Its snapshot must fit beside its old copy, and it can't be asked. So it is taken to have the room that the leader would have without logs.
+// shouldGiveUp reports whether the log is kept for a follower that is down and could do without it, though it takes more
+// than its share of the disk, or writes are refused for want of room.
+// The follower's snapshot must fit beside its old copy, and it can't be asked. So it is taken to have the room that the leader would have without logs.
 func (fs *followers) shouldGiveUp(f *follower) bool {
 	const slack = 2 // a snapshot also has the results of writes, and indexes
-	return !fs.alive(fs.member(f)) && !f.full() && !fs.haveRoom(wire.Fullness_FULL) && fs.host.RoomWithoutLogs() > slack*max(fs.state.Bytes, 0)
+	space, size := fs.host.Space(), max(fs.state.Bytes, 0)
+	kept := (fs.log.last.index - max(f.match, fs.log.record.Truncated)) * fs.log.bytesPerEntry()
+	costly := !fs.haveRoom(wire.Fullness_FULL) || int64(kept) > space.BacklogFor(size)
+	return costly && !fs.alive(fs.member(f)) && !f.full() && space.RoomWithoutLogs() > slack*size
 }
 
 // wouldFree reports whether a backlog is worth the reserve of the follower's disk: it is small, and it either deletes

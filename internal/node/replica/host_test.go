@@ -45,7 +45,7 @@ func (h *fakeHost) Delay() time.Duration                         { return 0 }
 func (h *fakeHost) AnswerTimer(string) *AnswerTimer              { return new(AnswerTimer) }
 func (h *fakeHost) Level() *level.Gate                           { return h.gate }
 func (h *fakeHost) MayLead() bool                                { return true }
-func (h *fakeHost) RoomWithoutLogs() int64                       { return 0 }
+func (h *fakeHost) Space() store.Space                           { return store.Space{} }
 func (h *fakeHost) Fullness() wire.Fullness                      { return h.fullness }
 func (h *fakeHost) Send(_ string, m *wire.PeerMessage)           { h.sent = append(h.sent, m) }
 func (h *fakeHost) Sync() uint64                                 { return 1 }

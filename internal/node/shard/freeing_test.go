@@ -150,7 +150,7 @@ func TestFullDisksCutWhatTheyKeepForANodeThatStaysDown(t *testing.T) {
 func (st *stage) setRoomWithoutLogs(bytes int64) {
 	for _, a := range st.actors {
 		if a.shard != nil {
-			a.shard.cfg.RoomWithoutLogs = func() int64 { return bytes }
+			a.shard.cfg.Space = func() *store.Space { return &store.Space{Logs: bytes} }
 		}
 	}
 }
@@ -456,4 +456,32 @@ func TestDeletesGoOnThoughAFullDiskHasBeenPutBackFromACopy(t *testing.T) {
 	req := st.increment(1)
 	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE}).MarshalVT()
 	st.do(req)
+}
+
+func TestALogThatIsKeptForANodeThatIsDownTakesOnlyItsShareOfTheDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		space store.Space
+		cut   bool
+	}{
+		"logs take little":       {store.Space{Stored: 500 << 20, Logs: 10 << 20, Room: 500 << 20}, false},
+		"logs take much":         {store.Space{Stored: 500 << 20, Logs: 60 << 20, Room: 500 << 20}, true},
+		"logs take half the end": {store.Space{Stored: 990 << 20, Logs: 11 << 20, Room: 10 << 20}, true},
+	} {
+		st := newStage(t, "a", "b", "c")
+		for _, a := range st.actors {
+			a.shard.cfg.Space = func() *store.Space { return &c.space }
+		}
+		st.write(10)
+		st.kill("c")
+		st.write(300)
+		st.run(2 * time.Minute)
+		st.write(600)
+		for _, survivor := range []string{"a", "b"} {
+			if n := st.stored(survivor, store.Log); n < 900 != c.cut {
+				t.Errorf("%s: %s keeps %d entries of 900", name, survivor, n)
+			}
+		}
+		st.resume("c")
+		st.wantSettled(1, "a", "b", "c")
+	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"heatsink/internal/fairness/queue"
@@ -13,6 +14,10 @@ import (
 // Those without which nothing can be committed may go on to twice as much, so that no slow follower can keep them waiting.
 const maxReadAhead = 16 << 20
 
+// A read also waits while maxQueued bytes are waiting to be sent to its follower's node, and looks again after queuedRest.
+// Raft bounds only what one partition has in flight. When a zone returns, each survivor would otherwise fill its queues to all of that zone's nodes.
+const maxQueued, queuedRest = 4 << 20, 10 * time.Millisecond
+
 // catchUps paces the old entries that are sent to followers who have been away. A node that returns would otherwise be
 // sent all that it has missed at once, by every leader, over links that the requests of the moment may nearly fill.
 // They take turns even in calm, or all would have been sent before the first lateness could be seen.
@@ -20,6 +25,8 @@ type catchUps struct {
 	waiting  [urgencies][]*leadership // each at most once in each
 	reading  int                      // in turn
 	pausedTo time.Duration
+	held     [urgencies][]*leadership // out of waiting, for their followers' queues
+	heldTo   time.Duration            // or zero
 }
 
 // An urgency says what a leadership's reads of old entries wait for. Those that aren't paced take no turn, or they could take them all.
@@ -74,6 +81,16 @@ func (l *leadership) lateness() (most time.Duration) {
 	return most
 }
 
+// followersAreBackedUp reports whether all the followers that are behind have enough on its way to their nodes.
+func followersAreBackedUp(l *leadership) (all bool) {
+	for address := range l.g.replica.AsLeader().CatchingUp {
+		if all = l.s.host.cfg.Queued != nil && l.s.host.cfg.Queued(address) >= maxQueued; !all {
+			break
+		}
+	}
+	return all
+}
+
 func (l *leadership) startLogReads(inTurn bool) {
 	leader := l.g.replica.AsLeader()
 	for read := leader.TakeLogRead(); read != nil; read = leader.TakeLogRead() {
@@ -86,12 +103,22 @@ func (l *leadership) startLogReads(inTurn bool) {
 
 // release starts the reads whose wait is over. A paced one has its turn once the last has had its own and the pause after it.
 func (c *catchUps) release(now time.Duration, m *footprint) {
+	if c.heldTo != 0 && now >= c.heldTo {
+		for u := range urgencies {
+			c.waiting[u], c.held[u] = append(c.held[u], c.waiting[u]...), nil
+		}
+		c.heldTo = 0
+	}
 	for u := range urgencies {
 		for c.mayStart(u, m) && (u != paced || now >= c.pausedTo) {
 			l := c.waiting[u][0]
 			c.waiting[u][0], c.waiting[u] = nil, c.waiting[u][1:]
-			l.awaitsCatchUp[u] = false
-			if l.g.lead == l && !l.g.retired {
+			leads := l.g.lead == l && !l.g.retired
+			if leads && u != needed && followersAreBackedUp(l) {
+				c.held[u], c.heldTo = append(c.held[u], l), cmp.Or(c.heldTo, now+queuedRest)
+				continue
+			}
+			if l.awaitsCatchUp[u] = false; leads {
 				l.startLogReads(u == paced)
 				m.recount(l.g)
 			}
@@ -111,9 +138,9 @@ func (c *catchUps) mayStart(u urgency, m *footprint) bool {
 // next returns when release has work, or zero. The end of a read brings a Flush anyway, and memory is freed only in one.
 func (c *catchUps) next(m *footprint) time.Duration {
 	if !c.mayStart(paced, m) {
-		return 0
+		return c.heldTo
 	}
-	return max(c.pausedTo, 1)
+	return earliest(c.heldTo, max(c.pausedTo, 1))
 }
 
 type logJob struct {

@@ -167,3 +167,20 @@ func TestAFollowersEntriesAndItsBatchAreBoundedForTheShard(t *testing.T) {
 		t.Errorf("c wrote a batch of %d bytes", largestBatch)
 	}
 }
+
+func TestNoOldEntriesAreReadForANodeWhoseQueueIsLong(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		st, queued := leaveCBehindInManyPartitions(t), int64(maxQueued)
+		st.actors["a"].shard.cfg.Queued = func(string) int64 { return queued }
+		if needed {
+			st.kill("b")
+		}
+		st.heal("c", "a")
+		if read := st.runUntil(2*time.Second, func() bool { return st.actors["a"].inMemory().readAhead > 0 }); read != needed {
+			t.Errorf("a majority waits: %v; entries were read: %v", needed, read)
+		}
+		if queued = 0; !st.runUntil(time.Minute, func() bool { return st.caughtUpEverywhere("c", "a") }) {
+			t.Error("c has not caught up since the queue emptied")
+		}
+	}
+}

@@ -5,6 +5,7 @@ package inspect
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
@@ -53,6 +54,8 @@ type Cluster struct {
 	UnhealthyPartitions, LeaderlessPartitions uint32
 	Moves                                     uint32
 
+	Repairs Repairs
+
 	Zones               uint32 // that nodes name
 	PartitionsInOneZone uint32 // with a majority there; counted only among three zones or more
 	ExpiryLateSeconds   uint64 // until an operator vouches for the clocks
@@ -76,6 +79,36 @@ type Cluster struct {
 	Announcements []Announcement // the twenty that begin first
 }
 
+// Repairs are of the partitions that serve with two replicas. All is zero if there are none.
+type Repairs struct {
+	Partitions  uint32
+	Bytes       int64  // left to copy
+	WaitSeconds uint32 // until every node that is down has had its grace
+	EndSeconds  uint32 // until all have three replicas, if no node returns; zero if there is an obstacle
+	Obstacle    string
+	Summary     string // when they will end, in words
+}
+
+func showRepairs(r *wire.Repairs) Repairs {
+	if r == nil {
+		return Repairs{}
+	}
+	summary := "three again in about " + roughly(r.EndSeconds)
+	if r.Obstacle != "" {
+		summary = "they can't all be rebuilt: " + r.Obstacle
+	} else if r.WaitSeconds > 0 {
+		summary += ", after waiting " + roughly(r.WaitSeconds) + " for nodes to return"
+	}
+	return Repairs{r.Partitions, r.Bytes, r.WaitSeconds, r.EndSeconds, r.Obstacle, summary}
+}
+
+func roughly(seconds uint32) string {
+	if seconds < 120 {
+		return fmt.Sprint(seconds, " s")
+	}
+	return fmt.Sprint((seconds+30)/60, " min")
+}
+
 // A Process is a control process or a router.
 type Process struct {
 	Role, Address, Version string
@@ -93,6 +126,7 @@ type Node struct {
 	CutFrom              []string `json:",omitempty"` // the nodes that are up, and to which it has no link
 	Replicas, Leaders    uint32
 	Bytes                int64
+	DiskSize, DiskUsed   int64   // what its store could take, and does; zero if it hasn't said
 	Load                 float32 // units a second, admitted by its leaders
 	SilentSeconds        float64
 }
@@ -107,8 +141,8 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		Tables: s.Tables, Indexes: s.Indexes, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
-		ExpiryLateSeconds: s.ExpiryLateSeconds,
-		Zones:             s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
+		ExpiryLateSeconds: s.ExpiryLateSeconds, Repairs: showRepairs(s.Repairs),
+		Zones: s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
 	}
 	cluster.UncomparedPartitions, cluster.DisputedPartitions, cluster.DisputedTables = s.UncomparedPartitions, s.DisputedPartitions, append([]string{}, s.DisputedTables...)
 	cluster.Announcements, cluster.Lagging = []Announcement{}, []Lag{}
@@ -127,6 +161,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		cluster.Nodes = append(cluster.Nodes, Node{
 			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: stateOf(n), CutFrom: n.CutFrom, Version: n.Version,
 			Cell: max(1, n.Cell), Replicas: n.Replicas, Leaders: n.Leaders, Bytes: n.Bytes, Load: n.Load, SilentSeconds: float64(n.SilentMs) / 1000,
+			DiskSize: n.DiskSize, DiskUsed: n.DiskUsed,
 		})
 	}
 	return cluster, nil

@@ -99,6 +99,9 @@ func (q *Queue[T]) goesAside(e entry[T]) bool {
 // Len counts the items that Take has yet to see.
 func (q *Queue[T]) Len() int { return q.items.Len() }
 
+// Bytes returns the size of the items that have yet to be taken, large or not.
+func (q *Queue[T]) Bytes() int64 { return q.items.Cost() + q.large.Cost() }
+
 // Full reports whether there is a whole batch, so that nothing is gained by waiting for more.
 func (q *Queue[T]) Full() bool {
 	return q.items.Len() >= FullBatch || q.items.Cost() >= int64(q.limits.BatchBytes)

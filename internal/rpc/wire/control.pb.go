@@ -293,7 +293,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_control_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -3350,6 +3350,7 @@ type ClusterStatus struct {
 	DisputedPartitions   uint32                 `protobuf:"varint,771,opt,name=disputed_partitions,json=disputedPartitions,proto3" json:"disputed_partitions,omitempty"`
 	DisputedTables       []string               `protobuf:"bytes,772,rep,name=disputed_tables,json=disputedTables,proto3" json:"disputed_tables,omitempty"` // some of those that they are of
 	Announcements        []*Announcement        `protobuf:"bytes,140,rep,name=announcements,proto3" json:"announcements,omitempty"`                         // some of them, the earliest first
+	Repairs              *Repairs               `protobuf:"bytes,131,opt,name=repairs,proto3" json:"repairs,omitempty"`                                     // if any partition has only two replicas
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -3566,6 +3567,89 @@ func (x *ClusterStatus) GetAnnouncements() []*Announcement {
 	return nil
 }
 
+func (x *ClusterStatus) GetRepairs() *Repairs {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
+type Repairs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"`                      // that serve with two replicas
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                                // left to copy
+	WaitSeconds   uint32                 `protobuf:"varint,3,opt,name=wait_seconds,json=waitSeconds,proto3" json:"wait_seconds,omitempty"` // until every node that is down has had its grace
+	EndSeconds    uint32                 `protobuf:"varint,4,opt,name=end_seconds,json=endSeconds,proto3" json:"end_seconds,omitempty"`    // until all have three, if no node returns; zero if there is an obstacle
+	Obstacle      string                 `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repairs) Reset() {
+	*x = Repairs{}
+	mi := &file_control_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repairs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repairs) ProtoMessage() {}
+
+func (x *Repairs) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repairs.ProtoReflect.Descriptor instead.
+func (*Repairs) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Repairs) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *Repairs) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Repairs) GetWaitSeconds() uint32 {
+	if x != nil {
+		return x.WaitSeconds
+	}
+	return 0
+}
+
+func (x *Repairs) GetEndSeconds() uint32 {
+	if x != nil {
+		return x.EndSeconds
+	}
+	return 0
+}
+
+func (x *Repairs) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -3575,6 +3659,8 @@ type NodeStatus struct {
 	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	Lost          bool                   `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	DiskFull      bool                   `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskSize      int64                  `protobuf:"varint,131,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"` // as in NodeReport
+	DiskUsed      int64                  `protobuf:"varint,132,opt,name=disk_used,json=diskUsed,proto3" json:"disk_used,omitempty"`
 	Slow          bool                   `protobuf:"varint,410,opt,name=slow,proto3" json:"slow,omitempty"`
 	CutFrom       []string               `protobuf:"bytes,70,rep,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"` // the nodes that are up, and with which it has no working link
 	Replicas      uint32                 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
@@ -3591,7 +3677,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3689,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3702,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3666,6 +3752,20 @@ func (x *NodeStatus) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *NodeStatus) GetDiskSize() int64 {
+	if x != nil {
+		return x.DiskSize
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskUsed() int64 {
+	if x != nil {
+		return x.DiskUsed
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetSlow() bool {
@@ -3748,7 +3848,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3860,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3873,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3802,7 +3902,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3914,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3927,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3869,7 +3969,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3981,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3994,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3928,7 +4028,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4040,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4053,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -3982,7 +4082,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4094,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4107,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4047,7 +4147,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4159,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4172,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4406,7 +4506,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xb6\b\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xe7\b\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -4436,7 +4536,17 @@ const file_control_proto_rawDesc = "" +
 	"\x15uncompared_partitions\x18\x82\x06 \x01(\rR\x14uncomparedPartitions\x120\n" +
 	"\x13disputed_partitions\x18\x83\x06 \x01(\rR\x12disputedPartitions\x12(\n" +
 	"\x0fdisputed_tables\x18\x84\x06 \x03(\tR\x0edisputedTables\x12@\n" +
-	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xc0\x03\n" +
+	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\x12/\n" +
+	"\arepairs\x18\x83\x01 \x01(\v2\x14.heatsink.v1.RepairsR\arepairs\"\x9f\x01\n" +
+	"\aRepairs\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x01(\rR\n" +
+	"partitions\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12!\n" +
+	"\fwait_seconds\x18\x03 \x01(\rR\vwaitSeconds\x12\x1f\n" +
+	"\vend_seconds\x18\x04 \x01(\rR\n" +
+	"endSeconds\x12\x1a\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"\xfc\x03\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -4445,7 +4555,9 @@ const file_control_proto_rawDesc = "" +
 	"\x02up\x18\x03 \x01(\bR\x02up\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x1b\n" +
-	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x13\n" +
+	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x1c\n" +
+	"\tdisk_size\x18\x83\x01 \x01(\x03R\bdiskSize\x12\x1c\n" +
+	"\tdisk_used\x18\x84\x01 \x01(\x03R\bdiskUsed\x12\x13\n" +
 	"\x04slow\x18\x9a\x03 \x01(\bR\x04slow\x12\x19\n" +
 	"\bcut_from\x18F \x03(\tR\acutFrom\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12\x18\n" +
@@ -4540,7 +4652,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4585,66 +4697,67 @@ var file_control_proto_goTypes = []any{
 	(*AccessKeyId)(nil),        // 40: heatsink.v1.AccessKeyId
 	(*AccessKeyList)(nil),      // 41: heatsink.v1.AccessKeyList
 	(*ClusterStatus)(nil),      // 42: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 43: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 44: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 45: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 46: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 47: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 48: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 49: heatsink.v1.RelayedAnswer
-	nil,                        // 50: heatsink.v1.Table.TagsEntry
-	nil,                        // 51: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 52: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 53: heatsink.v1.Index
-	(*Preparation)(nil),        // 54: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 55: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 56: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 57: heatsink.v1.Route
-	(*DateRange)(nil),          // 58: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 59: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 60: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 61: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 62: heatsink.v1.Revocations
-	(*Process)(nil),            // 63: heatsink.v1.Process
-	(*Traffic)(nil),            // 64: heatsink.v1.Traffic
-	(*Identity)(nil),           // 65: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 66: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 67: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 68: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 69: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 70: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 71: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 72: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 73: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 74: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 75: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 76: heatsink.v1.BackupSetList
-	(*History)(nil),            // 77: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 78: heatsink.v1.UpgradeStatus
+	(*Repairs)(nil),            // 43: heatsink.v1.Repairs
+	(*NodeStatus)(nil),         // 44: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 45: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 46: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 47: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 48: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 49: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 50: heatsink.v1.RelayedAnswer
+	nil,                        // 51: heatsink.v1.Table.TagsEntry
+	nil,                        // 52: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 53: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 54: heatsink.v1.Index
+	(*Preparation)(nil),        // 55: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 56: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 57: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 58: heatsink.v1.Route
+	(*DateRange)(nil),          // 59: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 60: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 61: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 62: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 63: heatsink.v1.Revocations
+	(*Process)(nil),            // 64: heatsink.v1.Process
+	(*Traffic)(nil),            // 65: heatsink.v1.Traffic
+	(*Identity)(nil),           // 66: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 67: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 68: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 69: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 70: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 71: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 72: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 73: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 74: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 75: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 76: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 77: heatsink.v1.BackupSetList
+	(*History)(nil),            // 78: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 79: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	52,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	50,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	53,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	51,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	54,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	54,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	55,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
 	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	55,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	56,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
 	37,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	56,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	53,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	57,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	54,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	52,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	53,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	53,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
@@ -4652,116 +4765,117 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	51,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	52,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	54,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	55,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
 	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	23,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	57,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	58,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	24,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	58,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	58,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	59,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	59,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	59,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	60,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	29,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
 	41,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	60,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	61,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
 	33,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
 	31,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
 	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	61,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	62,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
 	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
 	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
 	31,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
 	33,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
 	39,  // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
 	38,  // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	62,  // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	43,  // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	63,  // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	44,  // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
 	10,  // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	63,  // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	64,  // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	64,  // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	65,  // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
 	15,  // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	65,  // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	66,  // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	67,  // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	65,  // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17,  // 75: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	27,  // 76: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	38,  // 77: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	68,  // 78: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	40,  // 79: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	30,  // 80: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	31,  // 81: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	34,  // 82: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	32,  // 83: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	36,  // 84: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	69,  // 85: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 86: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 87: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 88: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68,  // 89: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	70,  // 90: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	71,  // 91: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	44,  // 92: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	45,  // 93: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	46,  // 94: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	26,  // 95: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 96: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	46,  // 97: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	47,  // 98: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	48,  // 99: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	72,  // 100: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	73,  // 101: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	68,  // 102: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 103: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 104: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 105: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 106: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 107: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 108: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25,  // 109: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	28,  // 110: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	38,  // 111: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	41,  // 112: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	68,  // 113: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	33,  // 114: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	33,  // 115: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	35,  // 116: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	33,  // 117: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 118: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	74,  // 119: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	75,  // 120: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	76,  // 121: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	74,  // 122: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	42,  // 123: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	77,  // 124: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	78,  // 125: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	43,  // 126: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	68,  // 127: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	68,  // 128: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	68,  // 129: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 130: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	68,  // 131: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	68,  // 132: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	49,  // 133: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	100, // [100:134] is the sub-list for method output_type
-	66,  // [66:100] is the sub-list for method input_type
-	66,  // [66:66] is the sub-list for extension type_name
-	66,  // [66:66] is the sub-list for extension extendee
-	0,   // [0:66] is the sub-list for field type_name
+	43,  // 64: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	66,  // 65: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 66: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	67,  // 67: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	68,  // 68: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	66,  // 69: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 70: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 71: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 72: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 73: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 74: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 75: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17,  // 76: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	27,  // 77: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	38,  // 78: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	69,  // 79: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	40,  // 80: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	30,  // 81: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	31,  // 82: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	34,  // 83: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	32,  // 84: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	36,  // 85: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	70,  // 86: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 87: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 88: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 89: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 90: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	71,  // 91: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	72,  // 92: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	45,  // 93: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	46,  // 94: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	47,  // 95: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	26,  // 96: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 97: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	47,  // 98: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	48,  // 99: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	49,  // 100: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	73,  // 101: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	74,  // 102: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	69,  // 103: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 104: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 105: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 106: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 107: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 108: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 109: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25,  // 110: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	28,  // 111: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	38,  // 112: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	41,  // 113: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	69,  // 114: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	33,  // 115: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	33,  // 116: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	35,  // 117: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	33,  // 118: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 119: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	75,  // 120: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	76,  // 121: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	77,  // 122: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	75,  // 123: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	42,  // 124: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	78,  // 125: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	79,  // 126: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	44,  // 127: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	69,  // 128: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	69,  // 129: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	69,  // 130: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 131: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	69,  // 132: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	69,  // 133: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	50,  // 134: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	101, // [101:135] is the sub-list for method output_type
+	67,  // [67:101] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4784,7 +4898,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

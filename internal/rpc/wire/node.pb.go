@@ -3316,6 +3316,8 @@ type NodeReport struct {
 	OrphanedLocks     []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                               // some of the tables that have a lock whose outcome is lost
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskSize          int64                  `protobuf:"varint,131,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"`                               // what its store takes, and what is free above its reserve
+	DiskUsed          int64                  `protobuf:"varint,132,opt,name=disk_used,json=diskUsed,proto3" json:"disk_used,omitempty"`                               // the first of those
 	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
 	PaceNs            int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`                                       // between its batches, because its network is late
 	Slow              bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
@@ -3482,6 +3484,20 @@ func (x *NodeReport) GetDiskFull() bool {
 	return false
 }
 
+func (x *NodeReport) GetDiskSize() int64 {
+	if x != nil {
+		return x.DiskSize
+	}
+	return 0
+}
+
+func (x *NodeReport) GetDiskUsed() int64 {
+	if x != nil {
+		return x.DiskUsed
+	}
+	return 0
+}
+
 func (x *NodeReport) GetCrowdedBySetAside() bool {
 	if x != nil {
 		return x.CrowdedBySetAside
@@ -3579,6 +3595,7 @@ type NodeReportAck struct {
 	RefillsToBegin   bool                   `protobuf:"varint,92,opt,name=refills_to_begin,json=refillsToBegin,proto3" json:"refills_to_begin,omitempty"` // its store has just taken the place of another, and some partition has yet to begin replacing what that held
 	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"`                                 // every partition that names the node has been healthy since it began to ask
 	WantFull         bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
+	DuePace          float64                `protobuf:"fixed64,131,opt,name=due_pace,json=duePace,proto3" json:"due_pace,omitempty"`                            // bytes a second that it must send or receive, for repairs to meet their deadline
 	SetAsideUnneeded bool                   `protobuf:"varint,71,opt,name=set_aside_unneeded,json=setAsideUnneeded,proto3" json:"set_aside_unneeded,omitempty"` // all that the node's earlier stores held is safe on other nodes
 	LostStores       []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"`              // declared lost for good by an operator; nobody waits for their responses
 	ClusterMs        int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                        // the time that most nodes agree on, or zero
@@ -3649,6 +3666,13 @@ func (x *NodeReportAck) GetWantFull() bool {
 		return x.WantFull
 	}
 	return false
+}
+
+func (x *NodeReportAck) GetDuePace() float64 {
+	if x != nil {
+		return x.DuePace
+	}
+	return 0
 }
 
 func (x *NodeReportAck) GetSetAsideUnneeded() bool {
@@ -4311,8 +4335,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"uncompared\x18\x82\x06 \x01(\bR\n" +
 	"uncompared\x12\x1b\n" +
-	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputedJ\x04\b\x16\x10\x19\"\xd3\n" +
-	"\n" +
+	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputedJ\x04\b\x16\x10\x19\"\x8f\v\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -4337,7 +4360,9 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12%\n" +
 	"\x0eorphaned_locks\x183 \x03(\x06R\rorphanedLocks\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x1c\n" +
+	"\tdisk_size\x18\x83\x01 \x01(\x03R\bdiskSize\x12\x1c\n" +
+	"\tdisk_used\x18\x84\x01 \x01(\x03R\bdiskUsed\x12/\n" +
 	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
 	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12\x12\n" +
 	"\x04slow\x18\n" +
@@ -4359,14 +4384,15 @@ const file_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15SettingsVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x83\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x9f\x04\n" +
 	"\rNodeReportAck\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +
 	"replicated\x18[ \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
-	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12,\n" +
+	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12\x1a\n" +
+	"\bdue_pace\x18\x83\x01 \x01(\x01R\aduePace\x12,\n" +
 	"\x12set_aside_unneeded\x18G \x01(\bR\x10setAsideUnneeded\x12\x1f\n" +
 	"\vlost_stores\x18\x02 \x03(\x06R\n" +
 	"lostStores\x12\x1d\n" +

@@ -1151,6 +1151,8 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Deposits = m.Deposits.CloneVT()
 	r.Stopping = m.Stopping
 	r.DiskFull = m.DiskFull
+	r.DiskSize = m.DiskSize
+	r.DiskUsed = m.DiskUsed
 	r.CrowdedBySetAside = m.CrowdedBySetAside
 	r.PaceNs = m.PaceNs
 	r.Slow = m.Slow
@@ -1238,6 +1240,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	r.RefillsToBegin = m.RefillsToBegin
 	r.Replicated = m.Replicated
 	r.WantFull = m.WantFull
+	r.DuePace = m.DuePace
 	r.SetAsideUnneeded = m.SetAsideUnneeded
 	r.ClusterMs = m.ClusterMs
 	r.NodesReachedMs = m.NodesReachedMs
@@ -3671,6 +3674,12 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if !this.Levels.EqualVT(that.Levels) {
 		return false
 	}
+	if this.DiskSize != that.DiskSize {
+		return false
+	}
+	if this.DiskUsed != that.DiskUsed {
+		return false
+	}
 	if !this.Membership.EqualVT(that.Membership) {
 		return false
 	}
@@ -3759,6 +3768,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		return false
 	}
 	if this.Level != that.Level {
+		return false
+	}
+	if this.DuePace != that.DuePace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7164,6 +7176,20 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.DiskUsed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskUsed))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.DiskSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskSize))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Levels != nil {
 		size, err := m.Levels.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7477,6 +7503,14 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DuePace != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.DuePace))))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x99
 	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
@@ -9338,6 +9372,12 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.Levels.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DiskSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskSize))
+	}
+	if m.DiskUsed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskUsed))
+	}
 	if m.Membership != nil {
 		l = m.Membership.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -9404,6 +9444,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
+	if m.DuePace != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17341,6 +17384,44 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSize", wireType)
+			}
+			m.DiskSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskSize |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskUsed", wireType)
+			}
+			m.DiskUsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskUsed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 190:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
@@ -17813,6 +17894,17 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 131:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuePace", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.DuePace = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

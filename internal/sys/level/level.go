@@ -60,6 +60,9 @@ var introduced = map[Level][]string{
 
 		"Minute.omitted_by_table",
 
+		// Disks and repairs, which need no gate: nothing of them is stored, and release 0.4 does without them.
+		"NodeReport.disk_size", "NodeReport.disk_used", "NodeReportAck.due_pace", "NodeStatus.disk_size", "NodeStatus.disk_used", "ClusterStatus.repairs",
+
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},

@@ -141,13 +141,13 @@ func (r *room) exhausted(free int64) bool { return free < r.last-r.margin }
 // Free returns how many bytes were free at the last look.
 func (e *Engine) Free() int64 { return e.room.free.Load() }
 
-// RoomWithoutLogs returns about how many bytes would be free above the reserve, if no replica kept any of its log.
-// It may read the disk.
-func (e *Engine) RoomWithoutLogs() int64 {
+// Space returns about how the disk is used. It may read the disk.
+func (e *Engine) Space() store.Space {
+	const largest = 1 << 50 // for a file system that can't tell
 	all := store.Under(store.Log.Key())
 	logs, err := e.db.EstimateDiskUsage(all.Start, all.End)
 	e.check(err)
-	return min(e.Free(), math.MaxInt64/2) + int64(logs) - e.room.reserve
+	return store.Space{Stored: int64(e.db.Metrics().DiskSpaceUsage()), Logs: int64(logs), Room: min(e.Free(), largest) - e.room.reserve}
 }
 
 // WaitingForRoom reports whether some write is blocked until space is freed.

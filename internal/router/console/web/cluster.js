@@ -2,7 +2,7 @@
 
 import { call, poll } from "./api.js";
 import { bar, card, el, grid, notice, state, tile, update } from "./dom.js";
-import { announced, bytes, count, sum } from "./format.js";
+import { announced, bytes, count, percent, sum } from "./format.js";
 import { hottestKeys, hurtingTables, indexLink, tableLink } from "./traffic.js";
 
 // Members are listed in this order, so that trouble is at the top of six hundred.
@@ -23,6 +23,8 @@ export function showCluster({ root, signal }) {
         el("span.faint", null, `as seen by ${cluster.Elected}, elected among ${cluster.Controls.length} in control`)),
       el("div.stack", null,
         !cluster.CanCreateTables && notice("warn", "Tables can't be created just now: too few nodes are up and have room."),
+        cluster.Repairs?.Partitions > 0 && notice(cluster.Repairs.Obstacle ? "bad" : "warn",
+          `${count(cluster.Repairs.Partitions)} partitions have two replicas, with ${bytes(cluster.Repairs.Bytes)} to copy; ${cluster.Repairs.Summary}.`),
         cluster.Waiting.map(what => notice("warn", `Waiting: ${what}`)),
         cluster.Lagging.map(lag => notice(lag.Backfilled < 1 ? "faint" : "warn", indexLink(lag), ` is ${lag.Summary}`)),
         cluster.Announcements.map(event => notice("faint", tableLink(event.TableName), ` is ${announced(event)}`)),
@@ -102,6 +104,7 @@ function nodes(all) {
       ["Replicas", "number", node => count(node.Replicas)],
       ["Leaders", "number", node => count(node.Leaders)],
       ["Data", "number", node => bytes(node.Bytes)],
+      ["Disk", "number", node => percent(node.DiskUsed, node.DiskSize)],
       ["Load", "number", node => count(node.Load)],
       ["", "plain", node => bar(["faint", node.Load / most])],
       ["Version", "name.faint", node => el("span", { title: node.Version }, node.Version)]));
