@@ -21,7 +21,7 @@ const (
 
 // Policy holds the flags of control that decide things. Every control process should have the same.
 type Policy struct {
-	Ceiling       uint64        `default:"500" help:"Hard limit of one partition, in units a second, reads and writes together."`
+	Ceiling       uint64        `default:"10000" help:"Hard limit of one partition, in units a second, reads and writes together."`
 	DefaultBudget uint64        `default:"2000" help:"Read budget and write budget, in units a second, of a PAY_PER_REQUEST table that names none."`
 	SplitBytes    uint64        `default:"1073741824" help:"Size at which a partition splits."`
 	Grace         time.Duration `placeholder:"TIME" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere (default: as long as the rebuild would take, from 20s to 30m)."`
@@ -57,6 +57,7 @@ type Controller struct {
 	Losses      *Losses
 	Levels      *Levels
 	Escrow      *Escrow
+	Maps        Maps
 
 	cfg           Config
 	out           *outbox
@@ -80,6 +81,7 @@ type Controller struct {
 	credit        *splitCredit
 	merger        *merger
 	preparations  *preparations
+	streams       *streams
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
@@ -109,6 +111,7 @@ func newController(cfg Config) *Controller {
 	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
 	s.history.allows = s.Levels.allows
 	s.tables = newTableSet(s.out, s.changes)
+	s.Maps = Maps{tables: s.tables, routes: s.Routes}
 	s.leftovers = &leftovers{dropOrder: s.tables.dropOrder, nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{
 		keys: s.Keys, tables: s.tables, tallies: &tallies{byKey: map[string]*tally{}, tables: s.tables},
@@ -121,9 +124,11 @@ func newController(cfg Config) *Controller {
 		policy: cfg.Policy, founding: cfg.Founding, random: cfg.Rand, directories: s.directories,
 		tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
 	}
+	s.streams = &streams{kept: map[*table]struct{}{}, policy: cfg.Policy, date: s.date, uptime: &s.uptime, levels: s.Levels, tables: s.tables, lifecycle: s.lifecycle}
+	s.lifecycle.streamsArrived = s.streams.arrived
 	s.Losses = &Losses{
 		date: s.date, tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, out: s.out,
-		processes: s.processes, lifecycle: s.lifecycle,
+		processes: s.processes, lifecycle: s.lifecycle, streams: s.streams,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
@@ -132,7 +137,7 @@ func newController(cfg Config) *Controller {
 		merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
 	}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
-	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
+	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, streams: s.streams, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
 	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), cuts: cuts, backups: s.Backups, tables: s.tables, levels: s.Levels, out: s.out}
 	s.BackupCuts = &BackupCuts{keepers: map[*partition]bool{}, numbers: cuts, backups: s.Backups, sets: s.BackupSets, tables: s.tables, out: s.out}
@@ -217,6 +222,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.Revocations.review()
 	s.Escrow.review(now)
 	s.indexes.review(now)
+	s.streams.review(now)
 	s.leftovers.review(now)
 	s.Limits.review(now)
 	s.recordOutages(now)
@@ -236,6 +242,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
+	s.streams.consider(t)
 	s.indexes.consider(t)
 }
 

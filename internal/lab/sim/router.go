@@ -58,6 +58,7 @@ func (r *router) pause() (resume func()) {
 func newRouter(w *world, index int) *router {
 	r := &router{host: newHost(fmt.Sprint("r", index), w.RouterLink), w: w, shedder: heat.NewShedder(w.rng.Float64), tables: map[*table]*routing.Table{}}
 	r.core = routing.New(r, r.shedder, rand.New(rand.NewPCG(w.id(), 0)))
+	r.core.Transactions.Gate = w.level
 	w.every(func() time.Duration { return reportEvery }, func() bool { r.report(); return !r.dead })
 	return r
 }
@@ -176,6 +177,7 @@ type stream struct {
 	// The node's end:
 	replies sender[*wire.Reply]
 	echo    intake.Echo
+	ranks   heat.Allowance
 	cursor  uint64 // in its hints
 }
 
@@ -283,6 +285,7 @@ func (s *stream) packRequests(ids []uint64, large bool) (write, time.Duration) {
 func (s *stream) takeRequests(batch *wire.RequestBatch) {
 	p := s.process
 	s.echo.Hear(p.now(), batch)
+	s.ranks.Earn(p.now(), batch)
 	p.losses.Hear(p.now(), batch)
 	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
 	if batch.Ping && !p.tracker.Stuck() {
@@ -315,7 +318,7 @@ func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Dura
 	if !large {
 		gap = max(gap, s.echo.Stamp(p.now(), batch))
 		p.losses.Tell(batch)
-		batch.Hints = p.hints.Since(p.now(), &s.cursor)
+		batch.Hints = s.ranks.Spend(p.hints.Since(p.now(), &s.cursor))
 	}
 	p.sent(batch.SizeVT())
 	return write{bytes: frameBytes + batch.SizeVT(), lose: s.fail, arrive: func() {

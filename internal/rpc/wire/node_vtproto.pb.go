@@ -1105,6 +1105,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.Deleted = m.Deleted
 	r.Uncompared = m.Uncompared
 	r.Disputed = m.Disputed
+	r.HistoryBytes = m.HistoryBytes
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexCount, len(rhs))
 		for k, v := range rhs {
@@ -1214,6 +1215,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OrphanedLocks = tmpContainer
+	}
+	if rhs := m.CrowdingTables; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CrowdingTables = tmpContainer
 	}
 	if rhs := m.PeersDown; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -3433,6 +3439,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 	if this.Deleted != that.Deleted {
 		return false
 	}
+	if this.HistoryBytes != that.HistoryBytes {
+		return false
+	}
 	if len(this.Indexes) != len(that.Indexes) {
 		return false
 	}
@@ -3679,6 +3688,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	}
 	if this.DiskUsed != that.DiskUsed {
 		return false
+	}
+	if len(this.CrowdingTables) != len(that.CrowdingTables) {
+		return false
+	}
+	for i, vx := range this.CrowdingTables {
+		vy := that.CrowdingTables[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.Membership.EqualVT(that.Membership) {
 		return false
@@ -6996,6 +7014,13 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.HistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBytes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Deleted {
 		i--
 		if m.Deleted {
@@ -7175,6 +7200,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.CrowdingTables) > 0 {
+		for iNdEx := len(m.CrowdingTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CrowdingTables[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CrowdingTables)*8))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.DiskUsed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskUsed))
@@ -9224,6 +9260,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	if m.Deleted {
 		n += 3
 	}
+	if m.HistoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryBytes))
+	}
 	if len(m.Indexes) > 0 {
 		for _, e := range m.Indexes {
 			l = e.SizeVT()
@@ -9377,6 +9416,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.DiskUsed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskUsed))
+	}
+	if len(m.CrowdingTables) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.CrowdingTables)*8)) + len(m.CrowdingTables)*8
 	}
 	if m.Membership != nil {
 		l = m.Membership.SizeVT()
@@ -16306,6 +16348,25 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBytes", wireType)
+			}
+			m.HistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)
@@ -17421,6 +17482,58 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 140:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CrowdingTables = append(m.CrowdingTables, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CrowdingTables) == 0 {
+					m.CrowdingTables = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CrowdingTables = append(m.CrowdingTables, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrowdingTables", wireType)
 			}
 		case 190:
 			if wireType != 2 {

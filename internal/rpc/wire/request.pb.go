@@ -86,6 +86,8 @@ const (
 	Request_PROBE Request_Kind = 4
 	// Have these writes taken effect, or might they yet? It has no cost or effect, and any node answers it: see inquiry.go.
 	Request_INQUIRY Request_Kind = 5
+	// The body is a HistoryRead, and the reply's a HistoryResult. It has no cost, and may be strong. Too many are refused as BUSY.
+	Request_HISTORY Request_Kind = 6
 )
 
 // Enum value maps for Request_Kind.
@@ -97,6 +99,7 @@ var (
 		3: "SCAN",
 		4: "PROBE",
 		5: "INQUIRY",
+		6: "HISTORY",
 	}
 	Request_Kind_value = map[string]int32{
 		"GET":     0,
@@ -105,6 +108,7 @@ var (
 		"SCAN":    3,
 		"PROBE":   4,
 		"INQUIRY": 5,
+		"HISTORY": 6,
 	}
 )
 
@@ -203,6 +207,7 @@ type RequestBatch struct {
 	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                  // the latest ReplyBatch.stamp_ns
 	ClientsWait   bool                   `protobuf:"varint,280,opt,name=clients_wait,json=clientsWait,proto3" json:"clients_wait,omitempty"` // since it heard that stamp, the router has seen that the clients of these writes still wait
 	Losing        bool                   `protobuf:"varint,281,opt,name=losing,proto3" json:"losing,omitempty"`                              // this link is strained, and the router has lately lost a packet
+	RanksEach     float32                `protobuf:"fixed32,111,opt,name=ranks_each,json=ranksEach,proto3" json:"ranks_each,omitempty"`      // that the node may send for each of these requests and notices; zero for no limit. See heat.Ration
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +317,13 @@ func (x *RequestBatch) GetLosing() bool {
 		return x.Losing
 	}
 	return false
+}
+
+func (x *RequestBatch) GetRanksEach() float32 {
+	if x != nil {
+		return x.RanksEach
+	}
+	return 0
 }
 
 // A Notice tells of a request that waits at the router because its node is overloaded. It gets no reply.
@@ -957,7 +969,9 @@ type Reply struct {
 	ShortOfTokens bool                   `protobuf:"varint,343,opt,name=short_of_tokens,json=shortOfTokens,proto3" json:"short_of_tokens,omitempty"` // a step has waited long for them
 	Locked        bool                   `protobuf:"varint,344,opt,name=locked,proto3" json:"locked,omitempty"`                                      // with send_again: its item has long been locked, so the next try is to say expects_lock
 	Stamp         []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // for a step that reads. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
+	TimestampUs   uint64                 `protobuf:"varint,140,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"`         // for a PREPARE: no earlier than its lock. For a DECIDE that has left a commitment: the commit time
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                   // is why it was refused as BUSY
+	HistoryFull   bool                   `protobuf:"varint,141,opt,name=history_full,json=historyFull,proto3" json:"history_full,omitempty"`         // with disk_full: only for its table, whose history is filling them
 	Disputed      bool                   `protobuf:"varint,770,opt,name=disputed,proto3" json:"disputed,omitempty"`                                  // likewise: it met an item whose replicas differed
 	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
 	TagWouldHelp  bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"`    // the ceiling refused it, and its table doesn't share such reads, or combine such writes
@@ -1099,9 +1113,23 @@ func (x *Reply) GetStamp() []byte {
 	return nil
 }
 
+func (x *Reply) GetTimestampUs() uint64 {
+	if x != nil {
+		return x.TimestampUs
+	}
+	return 0
+}
+
 func (x *Reply) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Reply) GetHistoryFull() bool {
+	if x != nil {
+		return x.HistoryFull
 	}
 	return false
 }
@@ -1312,7 +1340,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\xe9\x02\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\x88\x03\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
@@ -1325,7 +1353,9 @@ const file_request_proto_rawDesc = "" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
 	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\x12\"\n" +
 	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\x12\x17\n" +
-	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\"\x9d\x01\n" +
+	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\x12\x1d\n" +
+	"\n" +
+	"ranks_each\x18o \x01(\x02R\tranksEach\"\x9d\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
@@ -1344,7 +1374,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc4\f\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xd1\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1405,14 +1435,15 @@ const file_request_proto_rawDesc = "" +
 	"\anoticed\x18\x1f \x01(\bR\anoticed\x12\x14\n" +
 	"\x05timed\x18( \x01(\bR\x05timed\x122\n" +
 	"\tpage_step\x18x \x01(\x0e2\x15.heatsink.v1.PageStepR\bpageStep\x12\x1e\n" +
-	"\vpage_age_ns\x18y \x01(\x03R\tpageAgeNs\"G\n" +
+	"\vpage_age_ns\x18y \x01(\x03R\tpageAgeNs\"T\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x97\x06\n" +
+	"\aINQUIRY\x10\x05\x12\v\n" +
+	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\xdf\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1428,8 +1459,10 @@ const file_request_proto_rawDesc = "" +
 	"\tpay_first\x18\xd6\x02 \x01(\bR\bpayFirst\x12'\n" +
 	"\x0fshort_of_tokens\x18\xd7\x02 \x01(\bR\rshortOfTokens\x12\x17\n" +
 	"\x06locked\x18\xd8\x02 \x01(\bR\x06locked\x12\x15\n" +
-	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\x1b\n" +
-	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x1b\n" +
+	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\"\n" +
+	"\ftimestamp_us\x18\x8c\x01 \x01(\x04R\vtimestampUs\x12\x1b\n" +
+	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\"\n" +
+	"\fhistory_full\x18\x8d\x01 \x01(\bR\vhistoryFull\x12\x1b\n" +
 	"\bdisputed\x18\x82\x06 \x01(\bR\bdisputed\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
 	"\x0etag_would_help\x18\x8e\x02 \x01(\bR\ftagWouldHelp\x12\x14\n" +

@@ -38,6 +38,9 @@ const (
 	FiledCounts   Level = 5 // a denial stops an SDK's lower counts at any date, after a change of leaders too
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
 	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
+	Reservations  Level = 5 // a transaction's hot item is admitted before its other items are locked
+
+	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
 
 	latest Level = 5
 )
@@ -62,6 +65,19 @@ var introduced = map[Level][]string{
 
 		// Disks and repairs, which need no gate: nothing of them is stored, and release 0.4 does without them.
 		"NodeReport.disk_size", "NodeReport.disk_used", "NodeReportAck.due_pace", "NodeStatus.disk_size", "NodeStatus.disk_used", "ClusterStatus.repairs",
+
+		// An index's announced keys, which need no gate: nothing of them is stored, and release 0.4 does without.
+		"FeedBatch.announced_ms", "FeedReceipt.preparation",
+
+		// Transactions on a hot item.
+		"Step.RESERVE", "Step.reservation", "Step.would_reserve",
+		// History.
+		"Settings.history", "PartitionState.timestamp_us", "PartitionState.history", "Command.least_us", "Command.tick", "WriteCommand.after_us",
+		"Change.records", "Change.patches", "SweepCommand.trim", "SweptItem.patches", "Request.HISTORY", "PartitionStatus.history_bytes",
+		"Step.after_us", "Commitment.commit_us", "Settlement.commit_us", "Reply.timestamp_us", "RaftMessage.crowded", "NodeReport.crowding_tables", "Reply.history_full",
+
+		// Streams.
+		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
