@@ -55,7 +55,6 @@ spec:
             - {name: HEATSINK_ADVERTISE, value: "$(POD).control:7000"}
             - {name: HEATSINK_DIR, value: /data/control}
             - {name: HEATSINK_CEILING, value: "10000"}
-            - {name: HEATSINK_GRACE, value: 10m}
           ports: [{name: metrics, containerPort: 9000}]
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
           resources: {requests: {cpu: "2", memory: 2Gi}}

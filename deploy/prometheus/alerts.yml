@@ -80,6 +80,14 @@ groups:
           summary: "Some partitions have long been short of a replica."
           runbook: docs/runbooks/alerts.md#heatsinkpartitionsunhealthy
 
+      - alert: HeatsinkDiskFilling
+        expr: max(heatsink_control_fullest_disk_ratio) > 0.8
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node's disk is too full to take replicas."
+          runbook: docs/runbooks/alerts.md#heatsinkdiskfilling
+
       # Not "for": an election of control hides the problem until the job has failed again.
       - alert: HeatsinkBackupHeldUp
         expr: sum_over_time((max(heatsink_control_backups_held_up) > bool 0)[15m:1m]) >= 10

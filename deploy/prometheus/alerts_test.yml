@@ -157,6 +157,24 @@ tests:
       - {series: 'heatsink_control_unhealthy_partitions', values: 400-10x40}
     alert_rule_test: [{alertname: HeatsinkPartitionsUnhealthy, eval_time: 40m}]
 
+  - name: HeatsinkDiskFilling fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_fullest_disk_ratio', values: 0.85x70}
+    alert_rule_test:
+      - alertname: HeatsinkDiskFilling
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: "A node's disk is too full to take replicas."
+              runbook: docs/runbooks/alerts.md#heatsinkdiskfilling
+  - name: but not for a flood of overwrites that passes
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_fullest_disk_ratio', values: 0.85x30 0.7x40}
+    alert_rule_test: [{alertname: HeatsinkDiskFilling, eval_time: 70m}]
+
   - name: HeatsinkProcessDown fires
     interval: 1m
     input_series:

@@ -131,9 +131,8 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	}
 	alive, dead := n.mesh.census()
 	report.PeersUp, report.PeersDown = uint32(len(alive)), dead
-	if space := n.space.Load(); space != nil {
-		report.DiskSize, report.DiskUsed = space.Size(), space.Stored
-	}
+	space := n.space.Load()
+	report.DiskSize, report.DiskUsed = space.Size(), space.Stored
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {

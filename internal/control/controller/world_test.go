@@ -63,6 +63,7 @@ type group struct {
 	wants        bool
 	backfilling  bool // all of its global indexes
 	load         float32
+	bytes        int64
 	reported     *wire.PartitionStatus
 	fingerprints []uint64 // of the writes that it remembers
 	signedMs     int64    // the latest of them
@@ -231,7 +232,7 @@ func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
 		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
-		Deleted: g.settings.Deleted, Feeds: feeds,
+		Deleted: g.settings.Deleted, Feeds: feeds, Bytes: g.bytes,
 	}
 }
 
