@@ -156,6 +156,7 @@ func (gs *globalIndexes) step(now time.Duration, t *table, g *wire.GlobalIndex) 
 		g.Stage = wire.GlobalIndex_BACKFILLING
 	case g.Stage == wire.GlobalIndex_BACKFILLING && t.lagOf(g).Unfilled == 0:
 		g.Stage = wire.GlobalIndex_READY
+		gs.reconsider(hidden) // it may have begun with too many partitions
 	}
 	return false
 }
@@ -170,7 +171,7 @@ func (gs *globalIndexes) recover(now time.Duration, t *table, g *wire.GlobalInde
 	case gs.gone(g.Table) && gs.checkName(t.Table, g) == nil:
 		anew := g.CloneVT()
 		gs.conceive(anew, true)
-		if gs.lifecycle.place(gs.newHidden(t.Table, anew), 0) == nil {
+		if gs.lifecycle.place(gs.newHidden(t.Table, anew), expectedBytes(t, g.Definition)) == nil {
 			g.Table, g.Stage, g.Backfill = anew.Table, anew.Stage, anew.Backfill
 			gs.log.Warn("the nodes don't hold a global index that its table's record lists, so it is built again", "table", t.Table.Name, "index", g.Definition.Name)
 		}

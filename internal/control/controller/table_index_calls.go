@@ -148,6 +148,16 @@ func (gs *globalIndexes) admit(now time.Duration, by string, t *table, next *wir
 	if err := cmp.Or(err, gs.limits.allowAll(by, gs.policy, changes)); err != nil {
 		return err
 	}
+	// An index's size is only a guess, so it is no reason to refuse one.
+	sized := slices.Clone(changes)
+	for i, c := range sized {
+		if c.next.Hidden() && !gs.tables.holds(c.table) {
+			sized[i].bytes = expectedBytes(t, c.next.IndexOf.Definition)
+		}
+	}
+	if gs.limits.allowAll(by, gs.policy, sized) == nil {
+		changes = sized
+	}
 	for _, c := range changes {
 		if gs.tables.holds(c.table) {
 			continue
@@ -157,6 +167,20 @@ func (gs *globalIndexes) admit(now time.Duration, by string, t *table, next *wir
 		}
 	}
 	return nil
+}
+
+// expectedBytes guesses the size of a new global index from its table's, or that of the backup which is being restored.
+// If few items have its key, its partitions merge once it has been filled.
+func expectedBytes(owner *table, x *wire.Index) int64 {
+	const keysBytes = 100 // of an entry that has little else
+	contents := owner.Table.GetRestore().GetSource().GetTable()
+	if !owner.Table.Restoring() {
+		contents = owner.describe()
+	}
+	if x.Projection == wire.Index_ALL {
+		return contents.GetBytes()
+	}
+	return min(contents.GetBytes(), keysBytes*contents.GetItems())
 }
 
 // plan returns what a table's next description would do to its hidden tables.

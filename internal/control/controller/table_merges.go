@@ -35,11 +35,20 @@ func (m *merger) consider(t *table) { m.surplus[t] = struct{}{} }
 
 func (m *merger) review(now time.Duration) {
 	for _, t := range inOrder(maps.Keys(m.surplus)) {
-		open := t.Table.Status == wire.Table_ACTIVE && !t.Table.Restoring() // partitions that wait to be filled only look small
+		open := t.Table.Status == wire.Table_ACTIVE && !m.awaitsFilling(t)
 		if !m.tables.holds(t) || t.Settings.ReshapeOff || t.Table.Preparation != nil || open && !m.tidy(now, t) {
 			delete(m.surplus, t)
 		}
 	}
+}
+
+// awaitsFilling reports whether the table's partitions only look small, since a restore or a backfill has yet to end.
+func (m *merger) awaitsFilling(t *table) bool {
+	owner := m.tables.ownerOf(t)
+	if owner == nil {
+		return t.Table.Restoring()
+	}
+	return owner.Table.GlobalIndex(t.Table.IndexOf.Definition.Name).GetStage() != wire.GlobalIndex_READY
 }
 
 // tidy works on the table's cool runs, and reports whether there is, or may later be, anything to do.

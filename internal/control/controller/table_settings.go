@@ -154,11 +154,16 @@ func requireForImport(now time.Duration, levels *Levels, t *wire.Table) error {
 
 // initialPartitions is for a table that has passed check.
 func initialPartitions(t *wire.Table, settings *wire.Settings, bytes int64) int {
-	if n, err := strconv.Atoi(t.Tags[partitionsTag]); err == nil {
+	// A table that is about to be filled starts with room to grow, or its first nodes would take all of it before it had split.
+	forSize := min(int(2*uint64(bytes)/settings.SplitBytes)+1, MaxPartitions)
+	switch n, err := strconv.Atoi(t.Tags[partitionsTag]); {
+	case err != nil:
+		return max(split.InitialPartitions(settings, 1), forSize)
+	case settings.ReshapeOff:
 		return n
+	default:
+		return max(n, forSize)
 	}
-	// A restored table knows its size, and starts with room to grow.
-	return max(split.InitialPartitions(settings, 1), min(int(2*uint64(bytes)/settings.SplitBytes)+1, MaxPartitions))
 }
 
 // overtaken reports whether a setting has changed since the router read it to make the update, which would then undo that change.
