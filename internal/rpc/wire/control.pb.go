@@ -3491,6 +3491,8 @@ type ClusterStatus struct {
 	Zones                uint32                 `protobuf:"varint,94,opt,name=zones,proto3" json:"zones,omitempty"`                                                            // that nodes name
 	PartitionsInOneZone  uint32                 `protobuf:"varint,95,opt,name=partitions_in_one_zone,json=partitionsInOneZone,proto3" json:"partitions_in_one_zone,omitempty"` // with a majority there, though there are zones enough
 	BackupsHeldUp        []string               `protobuf:"bytes,96,rep,name=backups_held_up,json=backupsHeldUp,proto3" json:"backups_held_up,omitempty"`                      // for each job on a backup that is failing: which it is, and why
+	Streams              []*StreamStatus        `protobuf:"bytes,152,rep,name=streams,proto3" json:"streams,omitempty"`                                                        // the largest, and those that are read furthest behind
+	StreamBytes          int64                  `protobuf:"varint,153,opt,name=stream_bytes,json=streamBytes,proto3" json:"stream_bytes,omitempty"`                            // of all
 	UncomparedPartitions uint32                 `protobuf:"varint,770,opt,name=uncompared_partitions,json=uncomparedPartitions,proto3" json:"uncompared_partitions,omitempty"` // as in PartitionStatus
 	DisputedPartitions   uint32                 `protobuf:"varint,771,opt,name=disputed_partitions,json=disputedPartitions,proto3" json:"disputed_partitions,omitempty"`
 	DisputedTables       []string               `protobuf:"bytes,772,rep,name=disputed_tables,json=disputedTables,proto3" json:"disputed_tables,omitempty"` // some of those that they are of
@@ -3682,6 +3684,20 @@ func (x *ClusterStatus) GetBackupsHeldUp() []string {
 		return x.BackupsHeldUp
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetStreams() []*StreamStatus {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetStreamBytes() int64 {
+	if x != nil {
+		return x.StreamBytes
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetUncomparedPartitions() uint32 {
@@ -4662,7 +4678,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xe7\b\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xc1\t\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -4689,6 +4705,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
 	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x124\n" +
+	"\astreams\x18\x98\x01 \x03(\v2\x19.heatsink.v1.StreamStatusR\astreams\x12\"\n" +
+	"\fstream_bytes\x18\x99\x01 \x01(\x03R\vstreamBytes\x124\n" +
 	"\x15uncompared_partitions\x18\x82\x06 \x01(\rR\x14uncomparedPartitions\x120\n" +
 	"\x13disputed_partitions\x18\x83\x06 \x01(\rR\x12disputedPartitions\x12(\n" +
 	"\x0fdisputed_tables\x18\x84\x06 \x03(\tR\x0edisputedTables\x12@\n" +
@@ -4881,20 +4899,21 @@ var file_control_proto_goTypes = []any{
 	(*Revocations)(nil),        // 67: heatsink.v1.Revocations
 	(*Process)(nil),            // 68: heatsink.v1.Process
 	(*Traffic)(nil),            // 69: heatsink.v1.Traffic
-	(*Identity)(nil),           // 70: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 71: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 72: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 73: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 74: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 75: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 76: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 77: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 78: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 79: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 80: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 81: heatsink.v1.BackupSetList
-	(*History)(nil),            // 82: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 83: heatsink.v1.UpgradeStatus
+	(*StreamStatus)(nil),       // 70: heatsink.v1.StreamStatus
+	(*Identity)(nil),           // 71: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 72: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 73: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 74: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 75: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 76: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 77: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 78: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 79: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 80: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 81: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 82: heatsink.v1.BackupSetList
+	(*History)(nil),            // 83: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 84: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	55,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -4962,85 +4981,86 @@ var file_control_proto_depIdxs = []int32{
 	10,  // 62: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
 	68,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
 	69,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15,  // 65: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	45,  // 66: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	70,  // 67: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 68: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	71,  // 69: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	72,  // 70: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	70,  // 71: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 72: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 73: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 74: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 75: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 76: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 77: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 78: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 79: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 80: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	40,  // 81: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	73,  // 82: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	42,  // 83: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 84: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 85: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 86: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 87: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	38,  // 88: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	74,  // 89: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	74,  // 90: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	74,  // 91: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	74,  // 92: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	73,  // 93: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	75,  // 94: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	76,  // 95: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	47,  // 96: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	48,  // 97: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	49,  // 98: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 99: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 100: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	49,  // 101: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	50,  // 102: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	51,  // 103: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	77,  // 104: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	78,  // 105: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	73,  // 106: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 107: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 108: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 109: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 110: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 111: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 112: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 113: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 114: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 115: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	40,  // 116: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	43,  // 117: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	73,  // 118: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 119: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 120: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 121: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 122: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 123: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	79,  // 124: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	80,  // 125: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	81,  // 126: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	79,  // 127: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	44,  // 128: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	82,  // 129: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	83,  // 130: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	46,  // 131: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	73,  // 132: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	73,  // 133: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	73,  // 134: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 135: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	73,  // 136: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	73,  // 137: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	52,  // 138: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	104, // [104:139] is the sub-list for method output_type
-	69,  // [69:104] is the sub-list for method input_type
-	69,  // [69:69] is the sub-list for extension type_name
-	69,  // [69:69] is the sub-list for extension extendee
-	0,   // [0:69] is the sub-list for field type_name
+	70,  // 65: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 66: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	45,  // 67: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	71,  // 68: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 69: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	72,  // 70: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	73,  // 71: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	71,  // 72: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 73: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 74: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 75: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 76: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 77: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 78: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 79: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 80: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 81: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	40,  // 82: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	74,  // 83: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	42,  // 84: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 85: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 86: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 87: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 88: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	38,  // 89: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	75,  // 90: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	75,  // 91: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	75,  // 92: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	75,  // 93: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	74,  // 94: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	76,  // 95: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	77,  // 96: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	47,  // 97: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	48,  // 98: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	49,  // 99: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 100: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 101: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	49,  // 102: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	50,  // 103: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	51,  // 104: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	78,  // 105: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	79,  // 106: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	74,  // 107: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 108: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 109: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 110: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 111: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 112: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 113: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 114: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 115: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 116: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	40,  // 117: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	43,  // 118: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	74,  // 119: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 120: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 121: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 122: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 123: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 124: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	80,  // 125: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	81,  // 126: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	82,  // 127: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	80,  // 128: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	44,  // 129: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	83,  // 130: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	84,  // 131: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	46,  // 132: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	74,  // 133: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	74,  // 134: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	74,  // 135: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 136: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	74,  // 137: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	74,  // 138: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	52,  // 139: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	105, // [105:140] is the sub-list for method output_type
+	70,  // [70:105] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -1056,6 +1056,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.ExpiryLateSeconds = m.ExpiryLateSeconds
 	r.Zones = m.Zones
 	r.PartitionsInOneZone = m.PartitionsInOneZone
+	r.StreamBytes = m.StreamBytes
 	r.UncomparedPartitions = m.UncomparedPartitions
 	r.DisputedPartitions = m.DisputedPartitions
 	r.Repairs = m.Repairs.CloneVT()
@@ -1094,6 +1095,13 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.BackupsHeldUp = tmpContainer
+	}
+	if rhs := m.Streams; rhs != nil {
+		tmpContainer := make([]*StreamStatus, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Streams = tmpContainer
 	}
 	if rhs := m.DisputedTables; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -3003,6 +3011,26 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		}
 	}
 	if this.Indexes != that.Indexes {
+		return false
+	}
+	if len(this.Streams) != len(that.Streams) {
+		return false
+	}
+	for i, vx := range this.Streams {
+		vy := that.Streams[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StreamStatus{}
+			}
+			if q == nil {
+				q = &StreamStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.StreamBytes != that.StreamBytes {
 		return false
 	}
 	if this.PartitionsAstray != that.PartitionsAstray {
@@ -6462,6 +6490,27 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.StreamBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.Streams) > 0 {
+		for iNdEx := len(m.Streams) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Streams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.Indexes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Indexes))
 		i--
@@ -8499,6 +8548,15 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.Indexes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Indexes))
+	}
+	if len(m.Streams) > 0 {
+		for _, e := range m.Streams {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.StreamBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StreamBytes))
 	}
 	if m.PartitionsAstray != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionsAstray))
@@ -17143,6 +17201,59 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Indexes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Streams", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Streams = append(m.Streams, &StreamStatus{})
+			if err := m.Streams[len(m.Streams)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 153:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamBytes", wireType)
+			}
+			m.StreamBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
