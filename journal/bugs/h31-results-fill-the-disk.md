@@ -74,6 +74,8 @@ In the tester's case it is nil, and nothing is cut. On a node of hundreds of par
 
 **Tests.** `TestFullDisksCutWhatTheyKeepForANodeThatStaysDown`, `TestTheLogIsKeptForANodeThatIsDownIfItsSnapshotMightNotFit` and, on real disks, `TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks`.
 
+**A cap** now gives such logs up [before the disk is full](../repair-deadlines.md#logs-for-a-member-that-is-down), under the same condition that the snapshot should fit.
+
 ## A disk that alone is full
 
 **How it showed.** A tester who attacked the first fix found that a follower whose disk filled before the others' was sent nothing, not even the entry that made it forget. With no fourth node it stayed full. It missed deletes of items too.

@@ -25,6 +25,8 @@ For an hour, or until another control process is elected, such a node now gets n
 Giving it nothing was tried first, and left it empty beside four full nodes. In a cluster that is nearly full, relieving one disk can still fill others.
 `TestADiskThatIsTooSmallForItsShareIsNotFilledAgainAndAgain` and `TestTheNodesOfANearlyFullClusterStopPassingReplicasRound`.
 
+Placement has since [learnt each disk's size](../repair-deadlines.md#disks), so a disk rarely gets this far while another has room. The rule above stays for one that is full of inodes or of compactions' debt.
+
 ## Reads without a commit
 
 **How it showed.** With 30 MiB free and 64 missed, nothing could bring the follower up to date, and so the new leader served nothing. So it was on a disk whose last byte another program had taken.

@@ -56,10 +56,14 @@ func (n *node) fits(p *partition) bool {
 		return n.room() >= 0
 	}
 	short := diskSpace(p.Bytes) - n.room()
-	return short <= 0 || short <= int64((overfilled-mostFilled)*float64(n.disk.size)) && p.degraded() &&
-		slices.ContainsFunc(p.seats, func(seat *node) bool {
-			return seat.condition.running() && seat.disk.used >= seat.disk.size && seat.disk.size > 0
-		})
+	return short <= 0 || short <= int64((overfilled-mostFilled)*float64(n.disk.size)) && p.unwritable()
+}
+
+// unwritable reports whether one of the partition's nodes is down, and another has no room at all.
+func (p *partition) unwritable() bool {
+	return p.degraded() && slices.ContainsFunc(p.seats, func(n *node) bool {
+		return n.condition.running() && n.disk.size > 0 && n.disk.used >= n.disk.size
+	})
 }
 
 // relieveDisks moves replicas off the disks that are overfilled. They still work, so it keeps the zones apart.

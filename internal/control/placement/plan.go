@@ -235,6 +235,9 @@ func (pl *plan) evacuate() {
 		free := func(n *node) bool { return !awaited[n] && n.carries(traffic, urgentTraffic) }
 		if !pl.mayLeave(e.partition, e.from) || e.refill != nil && kept[e.from] {
 			continue
+		} else if diskSpace(e.Bytes) > pl.repairs.mostRoom && !e.unwritable() { // or every plan would search for every replica in vain
+			pl.repairs.outOfRoom = pl.repairs.outOfRoom || e.refill == nil
+			continue
 		} else if !free(e.leader) {
 			awaited[e.leader] = true
 			continue

@@ -14,10 +14,11 @@ const (
 	repairDeadline = 5 * time.Minute
 	// replicaWork is the bytes that could be copied in the time that a move's planning and log entries take.
 	replicaWork = 4 << 20
-	// progressMemory is about how far back the speed of repairs is averaged. It counts once they have run for progressSettles.
-	progressMemory, progressSettles = 10 * time.Minute, 5 * time.Second
+	// progressMemory is about how far back the speed of repairs is averaged.
+	progressMemory = 10 * time.Minute
 	// movesForNode keeps each node of a large cluster receiving while some of its moves are beginning or ending.
-	movesForNode = 4
+	// With more, plans would spend their time in searches that find every node busy.
+	movesForNode = 3
 )
 
 // A lack is some replicas that must be copied.
@@ -54,7 +55,9 @@ type repairs struct {
 	catchments map[cellZone]*catchment
 	missing    lack
 	begun      lack
+	underWay   lack
 	room       int64 // on the nodes that are up
+	mostRoom   int64 // on one of them
 	running    int
 	outOfRoom  bool // some replica had to leave its node, and no other had room
 
@@ -74,7 +77,7 @@ func (r *repairs) catchment(n *node) *catchment {
 func (pl *plan) surveyRepairs(elapsed time.Duration) {
 	was, r := pl.repairs, &pl.repairs
 	*r = repairs{catchments: map[cellZone]*catchment{}, since: pl.now, lastUnderWay: pl.now}
-	zones, underWay := map[string]bool{}, false
+	zones := map[string]bool{}
 	for _, n := range pl.nodes {
 		zones[n.zone] = true
 	}
@@ -90,15 +93,15 @@ func (pl *plan) surveyRepairs(elapsed time.Duration) {
 			r.count(cellZone{n.cell, n.zone}, n, missing, begun)
 		}
 		if n.condition == Up {
-			r.room += max(0, n.room())
+			r.room, r.mostRoom = r.room+max(0, n.room()), max(r.mostRoom, n.room())
 		}
-		underWay = underWay || n.beingRepaired.replicas > 0
+		r.underWay.add(n.beingRepaired, +1)
 	}
 	r.running = running(pl.nodes)
 	if was.begun.replicas > 0 && r.begun.replicas > 0 {
 		kept := math.Exp(-elapsed.Seconds() / progressMemory.Seconds())
 		r.since, r.done, r.spent = was.since, kept*was.done+max(0, was.begun.work()-r.begun.work()), kept*was.spent+elapsed.Seconds()
-		if !underWay {
+		if r.underWay.replicas == 0 {
 			r.lastUnderWay = was.lastUnderWay
 		}
 	}
@@ -172,25 +175,20 @@ func (c *Cluster) Outlook() Outlook {
 			o.Takes = max(o.Takes, seconds(in.forEach(in.missing.work())/repairRate))
 		}
 	}
-	if r.done > 0 && r.spent >= progressSettles.Seconds() {
-		o.Takes = seconds(r.missing.work() / r.done * r.spent)
+	if half := r.underWay.work() / 2; r.done+half > 0 { // moves report nothing until they end
+		measured := seconds((r.missing.work() - half) / (r.done + half) * r.spent)
+		if measured > o.Takes || r.done > r.underWay.work() {
+			o.Takes = measured
+		}
 	}
 	switch {
 	case r.missing.replicas == 0:
 	case r.running < Replicas:
 		o.Obstacle = "fewer than three nodes are up"
-	case r.outOfRoom || r.room < diskSpace(r.missing.bytes-c.repairingBytes()):
+	case r.outOfRoom || r.room < diskSpace(r.missing.bytes-r.underWay.bytes):
 		o.Obstacle = "the other nodes' disks would be over 80% full"
 	case c.planned-r.lastUnderWay > stepTimeout:
 		o.Obstacle = "no move can begin, for want of a leader or of a node to take the replica"
 	}
 	return o
-}
-
-// repairingBytes is of the replicas that are being copied, whose room has been set aside.
-func (c *Cluster) repairingBytes() (bytes int64) {
-	for _, n := range c.nodes {
-		bytes += n.beingRepaired.bytes
-	}
-	return bytes
 }
