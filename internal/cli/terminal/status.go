@@ -177,7 +177,7 @@ func showMembers(p *page, s inspect.Cluster) {
 	for _, m := range s.Processes {
 		p.row(m.Address, m.Role, state(m.State, m.SilentSeconds), m.Version)
 	}
-	cells, heading := cellsOf(s.Nodes), "\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S\tVERSION\tDISK"
+	cells, heading := cellsOf(s.Nodes), "\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tDISK\tUNITS/S\tVERSION"
 	divided := len(cells) > 1
 	if divided {
 		showCells(p, cells)
@@ -185,7 +185,7 @@ func showMembers(p *page, s inspect.Cluster) {
 	}
 	p.line("%s", heading)
 	for _, n := range s.Nodes {
-		row := []any{n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), n.Load, n.Version, diskFilled(n)}
+		row := []any{n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), diskFilled(n), n.Load, n.Version}
 		if divided {
 			row = append(row, n.Cell)
 		}

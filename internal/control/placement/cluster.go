@@ -84,6 +84,7 @@ type node struct {
 	bytes            int64
 	disk             disk
 	beingRepaired    lack // its replicas that are being refilled, or rebuilt elsewhere
+	arriving         lack // by moves and refills
 	leaving          int  // replicas that are being moved off it
 	held, led        weight
 	traffic          int // of the moves that it sends or receives
@@ -294,14 +295,14 @@ func (c *Cluster) count(p *partition, sign int) {
 	if p.refill != nil {
 		c.refills.count += sign
 		p.refill.beingRepaired.add(lack{1, p.Bytes}, sign)
-		p.refill.disk.arriving += int64(sign) * p.Bytes
+		p.refill.arriving.add(lack{1, p.Bytes}, sign)
 		p.refill.traffic += sign * p.traffic()
 		p.refill.refillTraffic += sign * p.traffic()
 	}
 	if p.step != nil && p.step.kind == Move {
 		c.moves += sign
 		p.step.to.traffic += sign * p.traffic()
-		p.step.to.disk.arriving += int64(sign) * p.Bytes
+		p.step.to.arriving.add(lack{1, p.Bytes}, sign)
 		if p.step.from != nil {
 			p.step.from.leaving += sign
 		}

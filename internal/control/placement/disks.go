@@ -21,7 +21,6 @@ const (
 
 type disk struct {
 	size, used int64
-	arriving   int64 // items' bytes, of the moves and refills to it
 
 	overfill     imbalance
 	keeps        int64 // while it is shedding: how many bytes of items may stay
@@ -46,7 +45,7 @@ func (n *node) room() int64 {
 	if n.disk.size == 0 {
 		return unknownRoom
 	}
-	return int64(mostFilled*float64(n.disk.size)) - n.disk.used - diskSpace(n.disk.arriving)
+	return int64(mostFilled*float64(n.disk.size)) - n.disk.used - diskSpace(n.arriving.bytes)
 }
 
 // fits reports whether the disk has room for a replica of the partition, which is nil if it is new.

@@ -248,11 +248,11 @@ func (pl *plan) evacuate() {
 		to := pl.choose(e.partition, e.without(e.from), e.cell(), peersForRepair, func(n *node) int {
 			switch {
 			case noBetter(n):
-				return 2
+				return urgentTraffic + 2
 			case free(n):
-				return 0
+				return n.arriving.replicas // so that all receive at once, and not only the lightest
 			}
-			return 1
+			return urgentTraffic + 1
 		})
 		switch others := e.without(e.from); {
 		case e.refill != nil && (to.condition != Up || !to.fits(e.partition) || to.refillTraffic > 0 || to.sharesZone(others) > e.from.sharesZone(others)):

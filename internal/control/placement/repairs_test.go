@@ -27,15 +27,16 @@ func (w *world) setZone(zone string, condition Condition) {
 	}
 }
 
-// copyAt runs a second in which each node receives at most so many bytes, shared among its moves. It reports whether any are left.
+// copyAt runs until the next plan. Each node receives at most so many bytes a second, shared among its moves. It reports whether any are left.
 func (w *world) copyAt(rate float64, copied map[ID]float64) bool {
+	const tick = time.Second / 2
 	sharing := map[string]float64{}
 	for _, s := range w.pending {
 		sharing[s.To]++
 	}
 	w.pending = slices.DeleteFunc(w.pending, func(s Step) bool {
 		if s.Kind == Move && copied[s.Partition] < float64(w.truth[s.Partition].Bytes) {
-			copied[s.Partition] += rate / sharing[s.To]
+			copied[s.Partition] += rate * tick.Seconds() / sharing[s.To]
 			w.edit(s.Partition, func(p *Partition) { p.Joining, p.Changing = s.To, true })
 			return false
 		}
@@ -43,7 +44,7 @@ func (w *world) copyAt(rate float64, copied map[ID]float64) bool {
 		w.carryOut(s)
 		return true
 	})
-	w.now += time.Second
+	w.now += tick
 	w.pending = append(w.pending, w.Plan(w.now)...)
 	return w.Outlook().Bytes > 0
 }
@@ -105,7 +106,7 @@ func TestTheOutlookSaysWhyRepairsCannotEnd(t *testing.T) {
 
 // BenchmarkALostZoneOf600Nodes gives the model's minutes for 225 GB a node, if each receives at the expected rate.
 func BenchmarkALostZoneOf600Nodes(b *testing.B) {
-	w, copied := newWorld(b, 600, 3), map[ID]float64{}
+	w, copied := newCelledWorld(b, 600, CellSize), map[ID]float64{}
 	w.fill(100_000)
 	for id := range w.truth {
 		w.edit(id, func(p *Partition) { p.Bytes, p.Load = 450e6, 15 })
