@@ -1,0 +1,90 @@
+# Repairs have a deadline, and disks a size
+
+## The problem
+
+A trial with 4.4 GB on each node rebuilt a lost zone at 14 to 17 MB a second for each survivor, while the CPU idled and requests' p99 was about 5 ms.
+At 225 GB that leaves every partition with two replicas for two hours (calculated). Control also began that rebuild after 20 s, whatever its size, and knew nothing of how much a disk could hold.
+
+## The pace
+
+The [budget](background-work.md) cut its rate whenever 1.5% of requests took twice the calm p98. On a quick machine that is a matter of two or three milliseconds.
+
+| option | result |
+|---|---|
+| A floor of 48 MiB a second each way | In the trial it halved the time, and took the p99 from 12 ms to 48. A disk that can't give so much would stop serving (reasoned) |
+| A floor that follows from the bytes left and a deadline | The same at production's size, where the deadline always calls for the whole floor (reasoned) |
+| **A request is late only beyond 8 ms too, and the deadline doubles what is tolerated** | Chosen. The harm has a bound on any disk |
+
+Control works out the pace that would end the repairs within five minutes, up to 50 MB a second, and tells each node. Without control a node keeps the last pace that it heard.
+While a repair runs, each direction of snapshots also gets four times the share of other background work.
+
+In the budget's model, where requests' calm p99 is 2.3 ms:
+
+| the disk, MB a second | a move takes | a repair takes | the p99 beside the repair, ms |
+|--:|--:|--:|--:|
+| 50 | 18 | 32 | 8.8 |
+| 200 | 27 | 137 | 8.6 |
+| 700 | 93 | 500 | 8.0 |
+
+On a disk of 80 MB a second with a calm of 4.6 ms, a repair that was on time took 36. With 45 due it took 45 at a p99 of 11.5 ms, and with 500 due it stopped at 54 and 17 ms.
+
+**A wrong guess.** The first version let 1.5% of requests be late, as other work does. That is a bound on the p98.5, so repairs allow half as many.
+
+## The grace
+
+| option | why not |
+|---|---|
+| 20 s, as it was | Every reboot begins to move 225 GB, and every short outage of a zone 45 TB |
+| 10 minutes, as the files in `deploy/` had | It triples a dead node's window, and is still short beside a zone's rebuild. A small cluster waits for nothing |
+| One time for a node and another for a zone | Half a zone is neither, and both depend on the data |
+| **As long as the rebuild would take, from 20 s to 30 minutes** | Chosen |
+
+An outage that is shorter than the copy ends sooner by waiting. A longer one leaves partitions short for at most twice as long as it had to.
+The copy is of all that is missing in the node's cell and zone, onto the nodes there that are up, or onto the whole cell if there are none. So the wait grows by itself as more of a zone goes.
+
+With 2% of disks failing in a year, one of 400 survivors fails within the 30 minutes with a chance of 0.05%. That stops some partitions until the zone returns, and loses nothing.
+
+`--grace` still sets one fixed time. A value of zero used to mean no wait, and now means the default.
+A newly elected control process begins every wait again, as it always has, but that can now cost 30 minutes. Keeping the start of an outage in the catalog would mend it, and was not built.
+
+## Disks
+
+A node reports what its store takes, and what is free above its reserve. Their sum is its size.
+The file system's own figure was rejected: on a laptop or a build machine that other programs have filled to 85%, nothing would ever be repaired.
+
+Room is one of placement's obstacles, so balancing, merges, announcements, cells and repairs all heed it. A move counts from the moment that it is planned, at one and a half times its items' size.
+Room comes before zones, so a dead node whose own zone is full is rebuilt in the others. For a new table, which has no data yet, zones come first.
+
+**The limit of 80% holds for repairs too.** So a cluster that is 85% full everywhere no longer rebuilds a dead node, though it could. We chose that because a partition with two replicas serves, and a full disk refuses writes.
+`status` says so, and an alert fires after an hour over 80%. The exception is a partition with one node down and another full. It takes no writes anyway, so it may fill a disk to 90%.
+
+How much must leave a disk that is over 90% is decided once, as a share of its items. Going by each report would shed far too much, since room is freed only by later compactions (reasoned).
+
+## Logs for a member that is down
+
+Each partition keeps up to 32 MiB for one, or a quarter of its size. Nothing bounded the sum until the disk was full ([H31](bugs/h31-results-fill-the-disk.md#logs-for-a-node-that-stays-down)).
+Once all logs take a twentieth of the disk, or half of its room, that much is shared out by the partitions' sizes, and a leader gives up a backlog that is over its share.
+Those that go are the cheapest to replace by a snapshot. On a terabyte, 50 GB is two and a half hours of production's writes.
+
+The old conditions stay: the member has been down for a minute, and its snapshot should fit. A partition is judged only when it has a turn, so an idle one keeps what it has.
+Followers cut as their leaders do, so a small disk among large ones has no cap of its own.
+
+## A zone that returns
+
+A leader's queue for each peer holds up to 128 MiB, and a survivor has 20 peers in a zone that returns ([H9](bugs/h9-memory.md#in-a-catch-up)).
+Old entries are now read only while less than 4 MiB waits for the follower's node, unless a majority needs them. One allowance for all the queues was rejected, since a slow peer would use it up.
+
+**It gained nothing that we could measure.** Twelve nodes with a cache of 64 MiB lost a zone, which missed 2.3 GB of updates in 192 partitions, and returned with its four nodes on one core:
+
+| most memory, MiB | survivors before | survivors in the catch-up | the returning nodes |
+|---|--:|--:|--:|
+| Before, two runs | 186 to 205 | 209 to 222 | 282 to 323 |
+| After, one run | 201 to 228 | 220 to 239 | 316 to 335 |
+
+The pauses for a late follower had already kept the queues short, as they did when the returning nodes had small memtables instead. The new rule makes that a bound, which only a test on the shard's stage shows.
+
+## First partitions
+
+A new global index started with the partitions of its budget, and a restore ignored its size if the table had the tag `heatsink:partitions`. In the trial one node then got four or five times its share.
+Both now start with two partitions for each `--split-bytes`, unless reshaping is off. An index is taken to be as large as its table if it has all attributes, and otherwise 100 bytes an item.
+That is too much for a sparse one, so its partitions may merge once it has been filled, and not before. If the guess would pass a key's limits, it is dropped. The trial was not run again.
