@@ -33,7 +33,7 @@ const (
 	heaviestMove   = urgentTraffic / 4
 	// Size alone counts for less: nodes pace the bytes themselves, and one needs about eight snapshots at once to keep its disk busy.
 	largestMove = urgentTraffic / 8
-	// maxMoves bounds the load on the network between zones when many nodes are lost at once.
+	// maxMoves bounds the load on the network between zones. A large cluster's evacuations may have more: see movesForNode.
 	maxMoves = 512
 	// maxAttempts bounds the searches for a target in one Plan.
 	maxAttempts = 2 * maxMoves
@@ -53,6 +53,7 @@ type step struct {
 	from, to *node // from is nil if the move wasn't planned here
 	deadline time.Duration
 	begun    bool
+	repairs  bool // it gives the partition a third replica
 }
 
 // over reports whether the step has succeeded, or was given up.
@@ -63,13 +64,21 @@ func (s *step) over(p Partition) bool {
 	return s.begun && p.refilling() || !p.Changing && (s.begun || !slices.Contains(p.Voters, s.from.address))
 }
 
-func (p *partition) traffic() int {
+func (p *partition) traffic() int { return p.trafficOf(p.step != nil && p.step.repairs) }
+
+// trafficOf leaves a repair's load out. The partition's writes go to three nodes whenever all is well, and
+// few moves at a time would leave the nodes idle while control hears of each one's end and plans the next.
+func (p *partition) trafficOf(repair bool) int {
 	w := p.heldWeight()
+	if repair {
+		w.heat = 0
+	}
 	return min(int(min(w.bulk, largestMove)+w.heat), heaviestMove)
 }
 
-// Plan returns the steps to take now: repairs, then drains, then steps around cut links, then moves between zones, off slow nodes and between cells, then whatever improves the balance.
+// Plan returns the steps to take now: repairs, then drains, then steps around cut links, then moves between zones, off overfilled disks and slow nodes, and between cells, then whatever improves the balance.
 func (c *Cluster) Plan(now time.Duration) []Step {
+	elapsed := now - c.planned
 	c.planned = now
 	for _, p := range slices.Clone(c.stepping) {
 		if !p.step.begun && now > p.step.deadline {
@@ -77,9 +86,11 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 		}
 	}
 	plan := &plan{Cluster: c, now: now}
+	plan.surveyRepairs(elapsed)
 	plan.evacuate()
 	plan.mendCuts()
 	plan.separate()
+	plan.relieveDisks()
 	plan.leaveSlowNodes()
 	plan.reviewHomes()
 	plan.bringHome()
@@ -126,7 +137,8 @@ type plan struct {
 }
 
 func (pl *plan) take(kind Kind, p *partition, from, to *node, reason string) {
-	pl.change(p, func() { p.step = &step{kind: kind, from: from, to: to, deadline: pl.now + stepTimeout} })
+	s := &step{kind: kind, from: from, to: to, deadline: pl.now + stepTimeout, repairs: kind == Move && p.lacks(from)}
+	pl.change(p, func() { p.step = s })
 	pl.steps = append(pl.steps, Step{kind, p.id, from.address, to.address, reason})
 }
 
@@ -149,9 +161,14 @@ func running(nodes []*node) (count int) {
 }
 
 // hasRoom reports whether n may take part in one more move. One is always allowed, and only one while its network is late.
-func (n *node) hasRoom(p *partition, limit int) bool {
-	return n.traffic == 0 || n.traffic+p.traffic() <= limit && !n.congestion.late()
+func (n *node) hasRoom(p *partition, limit int) bool { return n.carries(p.traffic(), limit) }
+
+func (n *node) carries(traffic, limit int) bool {
+	return n.traffic == 0 || n.traffic+traffic <= limit && !n.congestion.late()
 }
+
+// lacks reports whether the partition's replica on n is of no use to it.
+func (p *partition) lacks(n *node) bool { return !n.condition.running() || p.refill == n }
 
 type evacuee struct {
 	*partition
@@ -211,11 +228,15 @@ func (pl *plan) evacuate() {
 	kept := map[*node]bool{} // those whose refills no other node can take
 	attempts := 0
 	for _, e := range pl.evacuees() {
-		if pl.moves >= maxMoves || attempts >= maxAttempts {
+		if pl.moves >= max(maxMoves, movesForNode*pl.repairs.running) || attempts >= maxAttempts {
 			return
 		}
-		free := func(n *node) bool { return !awaited[n] && n.hasRoom(e.partition, urgentTraffic) }
+		traffic := e.trafficOf(e.lacks(e.from))
+		free := func(n *node) bool { return !awaited[n] && n.carries(traffic, urgentTraffic) }
 		if !pl.mayLeave(e.partition, e.from) || e.refill != nil && kept[e.from] {
+			continue
+		} else if diskSpace(e.Bytes) > pl.repairs.mostRoom && !e.unwritable() { // or every plan would search for every replica in vain
+			pl.repairs.outOfRoom = pl.repairs.outOfRoom || e.refill == nil
 			continue
 		} else if !free(e.leader) {
 			awaited[e.leader] = true
@@ -227,16 +248,18 @@ func (pl *plan) evacuate() {
 		to := pl.choose(e.partition, e.without(e.from), e.cell(), peersForRepair, func(n *node) int {
 			switch {
 			case noBetter(n):
-				return 2
+				return urgentTraffic + 2
 			case free(n):
-				return 0
+				return n.arriving.replicas // so that all receive at once, and not only the lightest
 			}
-			return 1
+			return urgentTraffic + 1
 		})
 		switch others := e.without(e.from); {
-		case e.refill != nil && (to.condition != Up || to.refillTraffic > 0 || to.sharesZone(others) > e.from.sharesZone(others)):
+		case e.refill != nil && (to.condition != Up || !to.fits(e.partition) || to.refillTraffic > 0 || to.sharesZone(others) > e.from.sharesZone(others)):
 			kept[e.from] = true
 		case to.condition != Up || noBetter(to) || to.cutFrom(e.leader) > 0:
+		case !to.fits(e.partition):
+			pl.repairs.outOfRoom = true
 		case !free(to):
 			awaited[to] = true
 		case e.refill != nil:

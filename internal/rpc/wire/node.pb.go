@@ -3324,6 +3324,8 @@ type NodeReport struct {
 	OrphanedLocks     []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                               // some of the tables that have a lock whose outcome is lost
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskSize          int64                  `protobuf:"varint,131,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"`                               // what its store takes, and what is free above its reserve
+	DiskUsed          int64                  `protobuf:"varint,132,opt,name=disk_used,json=diskUsed,proto3" json:"disk_used,omitempty"`                               // the first of those
 	CrowdingTables    []uint64               `protobuf:"fixed64,140,rep,packed,name=crowding_tables,json=crowdingTables,proto3" json:"crowding_tables,omitempty"`     // those whose histories are filling its disk, which then counts as full
 	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
 	PaceNs            int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`                                       // between its batches, because its network is late
@@ -3491,6 +3493,20 @@ func (x *NodeReport) GetDiskFull() bool {
 	return false
 }
 
+func (x *NodeReport) GetDiskSize() int64 {
+	if x != nil {
+		return x.DiskSize
+	}
+	return 0
+}
+
+func (x *NodeReport) GetDiskUsed() int64 {
+	if x != nil {
+		return x.DiskUsed
+	}
+	return 0
+}
+
 func (x *NodeReport) GetCrowdingTables() []uint64 {
 	if x != nil {
 		return x.CrowdingTables
@@ -3595,6 +3611,7 @@ type NodeReportAck struct {
 	RefillsToBegin   bool                   `protobuf:"varint,92,opt,name=refills_to_begin,json=refillsToBegin,proto3" json:"refills_to_begin,omitempty"` // its store has just taken the place of another, and some partition has yet to begin replacing what that held
 	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"`                                 // every partition that names the node has been healthy since it began to ask
 	WantFull         bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
+	DuePace          float64                `protobuf:"fixed64,131,opt,name=due_pace,json=duePace,proto3" json:"due_pace,omitempty"`                            // bytes a second that it must send or receive, for repairs to meet their deadline
 	SetAsideUnneeded bool                   `protobuf:"varint,71,opt,name=set_aside_unneeded,json=setAsideUnneeded,proto3" json:"set_aside_unneeded,omitempty"` // all that the node's earlier stores held is safe on other nodes
 	LostStores       []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"`              // declared lost for good by an operator; nobody waits for their responses
 	ClusterMs        int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                        // the time that most nodes agree on, or zero
@@ -3665,6 +3682,13 @@ func (x *NodeReportAck) GetWantFull() bool {
 		return x.WantFull
 	}
 	return false
+}
+
+func (x *NodeReportAck) GetDuePace() float64 {
+	if x != nil {
+		return x.DuePace
+	}
+	return 0
 }
 
 func (x *NodeReportAck) GetSetAsideUnneeded() bool {
@@ -4328,8 +4352,7 @@ const file_node_proto_rawDesc = "" +
 	"uncompared\x18\x82\x06 \x01(\bR\n" +
 	"uncompared\x12\x1b\n" +
 	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputed\x12$\n" +
-	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xfd\n" +
-	"\n" +
+	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xb9\v\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -4354,7 +4377,9 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12%\n" +
 	"\x0eorphaned_locks\x183 \x03(\x06R\rorphanedLocks\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12(\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x1c\n" +
+	"\tdisk_size\x18\x83\x01 \x01(\x03R\bdiskSize\x12\x1c\n" +
+	"\tdisk_used\x18\x84\x01 \x01(\x03R\bdiskUsed\x12(\n" +
 	"\x0fcrowding_tables\x18\x8c\x01 \x03(\x06R\x0ecrowdingTables\x12/\n" +
 	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
 	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12\x12\n" +
@@ -4377,14 +4402,15 @@ const file_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15SettingsVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x83\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x9f\x04\n" +
 	"\rNodeReportAck\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +
 	"replicated\x18[ \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
-	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12,\n" +
+	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12\x1a\n" +
+	"\bdue_pace\x18\x83\x01 \x01(\x01R\aduePace\x12,\n" +
 	"\x12set_aside_unneeded\x18G \x01(\bR\x10setAsideUnneeded\x12\x1f\n" +
 	"\vlost_stores\x18\x02 \x03(\x06R\n" +
 	"lostStores\x12\x1d\n" +
