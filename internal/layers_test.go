@@ -105,7 +105,7 @@ const tooManyMethods = 60
 
 // oversized has the types that were over that limit when such functions began to count. Their numbers may only fall.
 var oversized = map[string]int{
-	"control/controller.Controller": 66,
+	"control/controller.Controller": 65,
 	"lab/sim.world":                 71,
 	"node/replica.Leader":           67,
 	"node/replica.Replica":          75,

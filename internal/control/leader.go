@@ -35,10 +35,13 @@ type leader struct {
 	backups *backups.Manager
 	sets    *backups.Sets
 	maps    *mapsSnapshots
+	status  shared[*wire.ClusterStatus]
 	metrics *metrics
 	level   *level.Gate // the process's, which hears of a level only once that is committed
 	wake    chan struct{}
 	surveys chan struct{} // a semaphore
+
+	briefReports, fullReports line
 
 	mu             sync.Mutex
 	controller     *controller.Controller
@@ -98,15 +101,6 @@ func (l *leader) beginPlan(p plan) {
 	}()
 }
 
-// census counts every partition, and lets other calls have their turns meanwhile.
-func (l *leader) census() (c *controller.Census) {
-	l.with(func(s *controller.Controller, _ time.Duration) { c = controller.NewCensus(s) })
-	for more := true; more; {
-		l.with(func(_ *controller.Controller, now time.Duration) { more = c.Count(now) })
-	}
-	return c
-}
-
 func (l *leader) nudge() { wait.Wake(l.wake) }
 
 // decide returns f's answer once everything that it rests on is committed. A client's change must also have reached the nodes.
@@ -139,10 +133,14 @@ func (l *leader) awaitCatchUp(ctx context.Context) (err error) {
 	return l.pass(ctx, l.controller.Escrow.CheckCaughtUp)
 }
 
-// decideIn waits only for the commit, and takes the way to get at the controller.
+// decideIn waits only for the commit, and takes the way to get at the controller. It doesn't call f if the caller has gone before its turn.
 func decideIn[T any](ctx context.Context, l *leader, turn func(func(*controller.Controller, time.Duration)), f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
 	var committed chan struct{}
 	turn(func(s *controller.Controller, now time.Duration) {
+		if ctx.Err() != nil {
+			l.metrics.dropped.Inc()
+			return
+		}
 		if answer, err = f(s, now); l.committed == nil {
 			l.committed = make(chan struct{})
 		}

@@ -41,7 +41,7 @@ func (m *mapsSnapshots) part(ctx context.Context, request *wire.MapsRequest) (*w
 }
 
 // make lets other calls have their turns between the parts.
-func (m *mapsSnapshots) make() (parts mapsSnapshot, _ error) {
+func (m *mapsSnapshots) make() (parts mapsSnapshot, rest time.Duration, _ error) {
 	l := m.leader
 	for last := ""; len(parts) == 0 || last != ""; {
 		var list *wire.RoutesList
@@ -50,8 +50,8 @@ func (m *mapsSnapshots) make() (parts mapsSnapshot, _ error) {
 		l.metrics.fetched.Add(float64(len(list.Tables)))
 	}
 	if _, err := decideIn(l.ctx, l, l.besidePlan, func(*controller.Controller, time.Duration) (any, error) { return nil, nil }); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	m.latest.Store(&parts)
-	return parts, nil
+	return parts, 0, nil
 }

@@ -13,7 +13,7 @@ import (
 
 // metrics has a bounded number of series, however large the cluster is.
 type metrics struct {
-	records, commands, reports, reported, fetched prometheus.Counter
+	records, commands, reports, reported, fetched, dropped prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, s *service) *metrics {
@@ -27,6 +27,7 @@ func newMetrics(registry prometheus.Registerer, s *service) *metrics {
 		reports:  counter("reports_total", "Reports received from storage nodes."),
 		reported: counter("partitions_reported_total", "Partitions described in those reports."),
 		fetched:  counter("maps_fetched_total", "Tables' maps made for routers. Those that start together share theirs."),
+		dropped:  counter("calls_dropped_total", "Calls whose callers gave up while they waited for their turn."),
 	}
 }
 
@@ -76,7 +77,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	var c *wire.ClusterStatus
 	var tables []traffic.Table
 	var schedule *wire.BackupSchedule
-	census := l.census()
+	census, _ := l.takeCensus()
 	l.with(func(s *controller.Controller, now time.Duration) {
 		c, schedule = census.Status(now), s.BackupSets.Schedule()
 		if n := g.service.cfg.TableMetrics; n > 0 {

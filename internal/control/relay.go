@@ -43,7 +43,7 @@ func relayable(method string) bool {
 // intercept sees each call after the caller's right to it has been checked.
 func (r *relay) intercept(ctx context.Context, request any, call *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
 	if report, ok := request.(*wire.NodeReport); ok { // here, so that one which was relayed counts only where it first came
-		r.service.member.Nodes.Heard(report.GetNode().GetAddress())
+		defer r.service.member.Nodes.Hear(report.GetNode().GetAddress())()
 	}
 	silent := metadata.ValueFromIncomingContext(ctx, client.SilentHeader)
 	if len(silent) == 0 || !relayable(call.FullMethod) {

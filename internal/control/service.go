@@ -73,8 +73,9 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l := &leader{
 		ctx: ctx, term: term, metrics: s.metrics, level: s.level.Gate, controller: st, lastTick: time.Now(), lost: st.Lost(),
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
-		surveys: make(chan struct{}, maxSurveys),
+		surveys: make(chan struct{}, maxSurveys), briefReports: make(line, 1), fullReports: make(line, 1),
 	}
+	l.status.term, l.status.work = ctx, func() (*wire.ClusterStatus, time.Duration, error) { return s.describeCluster(l) }
 	l.maps = newMapsSnapshots(l)
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
 	l.sender.level, l.sender.peers = s.level.Gate, s.peers
@@ -84,6 +85,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	var managing sync.WaitGroup
 	managing.Go(func() { l.backups.Run(ctx) })
 	managing.Go(func() { l.sets.Run(ctx) })
+	managing.Go(func() { s.member.WatchReach(ctx, term) })
 	s.leader.Store(l)
 	slog.Info("elected", "loaded_in", time.Since(began))
 	err = l.run(term.Commit)
@@ -169,76 +171,11 @@ func (s *service) changeCluster(ctx context.Context, change func(*controller.Con
 	})
 }
 
-// Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
-func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
-	l, err := s.elected(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if report.GetNode().GetAddress() == "" {
-		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
-	}
-	if s.tooOld(report.Node.Address, report.Levels) {
-		return &wire.NodeReportAck{Level: uint32(s.level.Level())}, nil
-	}
-	l.sender.heard(report.Node)
-	ack, voters := new(wire.NodeReportAck), 0
-	heard := l.sender.hearWay(report.Node.Address, relayedBy(ctx))
-	switch heard {
-	case heardInVain:
-		hint(ctx, client.Self)
-		return nil, status.Errorf(codes.FailedPrecondition, "control can't call this node at %s: check the firewall, and --advertise", report.Node.Address)
-	case heardOnce:
-		ack.Ops = l.sender.collect(report.Node.Address)
-	}
-	admitted := false
-	l.with(func(st *controller.Controller, now time.Duration) {
-		if admitted, err = st.Escrow.Admit(now, report); !admitted {
-			return
-		}
-		ack.WantFull, ack.LostStores = st.Report(now, report) || heard == heardTwice, l.lost
-		controller.TellOfLinks(st, report.Node.Address, ack)
-		ack.Replicated = st.Replicated(now, report.Node.Address)
-		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
-		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.SpareStores().EarlierStoresUnneeded(now, report.Node)
-		voters = st.NodesInService()
-		ack.Nodes = st.NodeListFor(report)
-	})
-	if !admitted {
-		return &wire.NodeReportAck{WantFull: true, RefillsToBegin: true}, err // it may have lost its disk, so it must not call itself ready yet
-	}
-	ack.Level = uint32(s.level.Level())
-	s.time.hearNode(report, voters, ack)
-	s.metrics.reports.Inc()
-	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
-	return ack, nil
-}
-
 // ConfirmSpare answers a node that can't read its store, and would set it aside.
 func (s *service) ConfirmSpare(ctx context.Context, node *wire.Identity) (*wire.Empty, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
 		return &wire.Empty{}, st.SpareStores().ConfirmSpare(now, node.GetAddress())
 	})
-}
-
-// ReportMember doesn't wait for a commit either.
-func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.ClusterLevel, error) {
-	if report.GetMember().GetRole() == wire.Process_ROUTER {
-		s.member.Routers.Heard(report.GetMember().GetAddress())
-	}
-	l, err := s.elected(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if report.GetMember().GetAddress() == "" {
-		return nil, status.Error(codes.InvalidArgument, "a report must name its sender")
-	}
-	answer := &wire.ClusterLevel{Level: uint32(s.level.Level())}
-	if s.tooOld(report.Member.Address, report.Member.Levels) {
-		return answer, nil
-	}
-	l.with(func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
-	return answer, nil
 }
 
 // changeTable makes a change, and gives the table's partitions a moment to follow.
@@ -312,7 +249,7 @@ func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wi
 
 func (s *service) ListTables(ctx context.Context, request *wire.ListTablesRequest) (*wire.TableList, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.TableList, error) {
-		list := st.ListTables(request)
+		list := st.ListTables(now, request)
 		if request.WithHealth {
 			st.AddHealth(now, list)
 		}
@@ -446,13 +383,7 @@ func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.Clu
 	if err != nil {
 		return nil, err
 	}
-	census := l.census()
-	return decide(ctx, l, func(_ *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
-		cluster := census.Status(now)
-		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, l.sets.HeldUp()
-		cluster.ExpiryLateSeconds = uint64(s.time.lateness() / time.Second)
-		return cluster, nil
-	})
+	return l.status.get(ctx)
 }
 
 func (s *service) DescribeHistory(ctx context.Context, request *wire.HistoryRequest) (*wire.History, error) {

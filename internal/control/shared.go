@@ -11,11 +11,10 @@ import (
 // A shared is work that looks at the whole cluster, and is done once for all who wait for it.
 //
 // A caller never gets a result that was begun before it asked. So sharing may make an answer late, but never stale.
-// The work is done by one goroutine, only while somebody waits, and with a rest after each time.
+// The work is done by one goroutine, only while somebody waits, and with the rest that it asks for after each time.
 type shared[T any] struct {
 	term context.Context
-	work func() (T, error)
-	rest int // for so many times as long as the work took
+	work func() (_ T, rest time.Duration, _ error)
 
 	mu      sync.Mutex
 	next    *outcome[T] // that callers wait for, until its work begins
@@ -51,10 +50,10 @@ func (s *shared[T]) get(ctx context.Context) (none T, _ error) {
 
 func (s *shared[T]) run() {
 	for o := s.take(); o != nil; o = s.take() {
-		began := time.Now()
-		o.result, o.err = s.work()
+		var rest time.Duration
+		o.result, rest, o.err = s.work()
 		close(o.done)
-		wait.For(s.term, time.Duration(s.rest)*time.Since(began))
+		wait.For(s.term, rest)
 	}
 }
 

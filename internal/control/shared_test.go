@@ -11,10 +11,10 @@ func TestCallersShareWorkButOnlyWhatIsBegunAfterTheyAsk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const takes, rest, callers, gap = 100 * time.Millisecond, 9, 500, 20 * time.Millisecond
 		times := 0
-		s := shared[time.Time]{term: t.Context(), rest: rest, work: func() (time.Time, error) {
+		s := shared[time.Time]{term: t.Context(), work: func() (time.Time, time.Duration, error) {
 			defer time.Sleep(takes)
 			times++
-			return time.Now(), nil
+			return time.Now(), rest * takes, nil
 		}}
 		var asking sync.WaitGroup
 		for range callers {

@@ -12,11 +12,14 @@ import (
 
 // Raft keeps a leader that its peers can reach, though nobody else can. But nodes and routers report every second, and try the
 // other processes when the elected one is silent. So a follower that hears from more of them than the leader does is better placed.
-// A leader that is only late still hears from all, and keeps its job.
+// They also try the others when it is only late, and a successor would have the same work and a catalog to load besides.
+// So a leader that has lately kept a report waiting concludes nothing.
 
 const (
 	// callerLife covers a few reports.
 	callerLife = 3 * time.Second
+	// lateAfter is nearly as long as a caller waits before it tries another process too.
+	lateAfter = 250 * time.Millisecond
 	// maxCallers is far beyond any cluster. Callers name themselves.
 	maxCallers = 20000
 	// A leader hands over once so many looks in a row, this far apart, have shown a follower to be better placed.
@@ -30,18 +33,39 @@ const (
 type Callers struct {
 	mu    sync.Mutex
 	heard map[string]time.Time
+	late  time.Time // when a report last ended that had been kept waiting
 }
 
-// Heard notes a report, whether or not this process is elected.
-func (c *Callers) Heard(address string) {
+// Hear notes a report, whether or not this process is elected. Call done once it has been answered or given up.
+func (c *Callers) Hear(address string) (done func()) {
+	began := time.Now()
+	c.note(address, began)
+	return func() {
+		if time.Since(began) >= lateAfter {
+			c.note(address, began)
+		}
+	}
+}
+
+func (c *Callers) note(address string, began time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if time.Since(began) >= lateAfter {
+		c.late = time.Now()
+	}
 	if c.heard == nil {
 		c.heard = map[string]time.Time{}
 	}
 	if _, known := c.heard[address]; known || len(c.heard) < maxCallers {
 		c.heard[address] = time.Now()
 	}
+}
+
+// keptWaiting reports whether this process's lateness may have sent some to the others, who would still count them.
+func (c *Callers) keptWaiting() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.late) <= callerLife
 }
 
 func (c *Callers) count() uint32 {
@@ -77,12 +101,12 @@ func (v view) betterPlaced(self int) int {
 	return best
 }
 
-// watchReach runs while this member leads.
-func (m *Member) watchReach(ctx context.Context, e *etcd) {
+// WatchReach must run while the term is being served, and no sooner: callers that are turned away try all the processes.
+func (m *Member) WatchReach(ctx context.Context, term *Term) {
 	for looks := 0; wait.For(ctx, reachEvery); {
 		v := m.look(ctx)
 		better := v.betterPlaced(m.self)
-		if better < 0 {
+		if better < 0 || m.Nodes.keptWaiting() || m.Routers.keptWaiting() {
 			looks = 0
 			continue
 		}
@@ -94,7 +118,7 @@ func (m *Member) watchReach(ctx context.Context, e *etcd) {
 		slog.Warn("catalog: handing over to a process that more nodes or routers reach", "to", m.cfg.Controls[better],
 			"its_nodes", v[better].Nodes, "its_routers", v[better].Routers, "nodes", v[m.self].Nodes, "routers", v[m.self].Routers)
 		m.handedOver.Store(new(time.Now()))
-		e.handOver(ctx, v[better].Member)
+		term.etcd.handOver(ctx, v[better].Member)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -52,8 +51,6 @@ func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
 			continue
 		}
 		ctx, end := e.whileLeading(ctx)
-		var watching sync.WaitGroup
-		watching.Go(func() { m.watchReach(ctx, e) })
 		term, err := e.beginTerm(ctx, len(m.cfg.Controls))
 		if err == nil {
 			err = m.awaitAgreement(ctx, e)
@@ -65,7 +62,6 @@ func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
 			m.noteObstacle("elected, but can't write to the catalog: " + err.Error())
 		}
 		end()
-		watching.Wait()
 	}
 }
 

@@ -8,10 +8,10 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// censusPart is how many partitions Census.Count looks at, which takes a few milliseconds.
+// censusPart is how many tables and partitions Census.Count looks at, which takes a few milliseconds.
 const censusPart = 2000
 
-// A Census counts the cluster's tables and partitions, and those that are in trouble. In a large cluster that takes
+// A Census counts the cluster's tables and partitions, and those that are in trouble. In a large cluster that can take
 // too long to keep other calls waiting, so they may come between its parts. Each table is counted as it is at one moment.
 type Census struct {
 	controller *Controller
@@ -19,11 +19,8 @@ type Census struct {
 
 	tables, indexes uint32
 	health          health
-	inOneZone       uint32
 	down            map[string]uint32 // leaderless partitions, by table
-
-	uncompared, disputed uint32 // partitions
-	disputedTables       []string
+	disputedTables  []string
 }
 
 // NewCensus begins one, of the tables that there are now.
@@ -33,35 +30,34 @@ func NewCensus(s *Controller) *Census {
 
 // Count takes the next part, and reports whether more is left.
 func (c *Census) Count(now time.Duration) (more bool) {
-	for enough := c.health.all + censusPart; len(c.left) > 0 && c.health.all < enough; c.left = c.left[1:] {
+	healthOf := c.controller.health.at(now)
+	for work := uint32(0); len(c.left) > 0 && work < censusPart; c.left = c.left[1:] {
 		if t := c.left[0]; c.controller.tables.holds(t) {
-			c.add(now, t)
+			h, looked := healthOf(t)
+			c.add(t, h)
+			work += 1 + looked
 		}
 	}
 	return len(c.left) > 0
 }
 
-func (c *Census) add(now time.Duration, t *table) {
+func (c *Census) add(t *table, h health) {
 	if c.indexes += uint32(len(t.Table.Indexes) + len(t.Table.GlobalIndexes)); !t.Table.Hidden() {
 		c.tables++
 	}
-	for p := range t.all() {
-		if c.controller.nodes.majorityInOneZone(p.route.Desc) {
-			c.inOneZone++
-		}
-		if p.uncompared && t.takesRequests() {
-			c.uncompared++
-		}
-		if p.hasDisputes && t.takesRequests() {
-			c.disputed, c.disputedTables = c.disputed+1, append(c.disputedTables, t.Table.Name)
-		}
-	}
-	h := c.controller.health(now, t)
 	c.health.all += h.all
 	c.health.unhealthy += h.unhealthy
 	c.health.leaderless += h.leaderless
+	c.health.inOneZone += h.inOneZone
 	if h.down > 0 {
 		c.down[t.Table.Name] = h.down
+	}
+	if !t.takesRequests() {
+		return
+	}
+	c.health.uncompared += h.uncompared
+	if c.health.disputed += h.disputed; h.disputed > 0 {
+		c.disputedTables = append(c.disputedTables, t.Table.Name)
 	}
 }
 
@@ -74,10 +70,10 @@ func (c *Census) Status(now time.Duration) *wire.ClusterStatus {
 	status.Tables, status.Indexes = c.tables, c.indexes
 	status.Partitions, status.UnhealthyPartitions, status.LeaderlessPartitions = c.health.all, c.health.unhealthy, c.health.leaderless
 	if status.Zones = s.nodes.zones(); status.Zones >= zonesForSafety {
-		status.PartitionsInOneZone = c.inOneZone
+		status.PartitionsInOneZone = c.health.inOneZone
 	}
-	status.UncomparedPartitions, status.DisputedPartitions = c.uncompared, c.disputed
-	disputed := slices.Compact(slices.Sorted(slices.Values(c.disputedTables)))
+	status.UncomparedPartitions, status.DisputedPartitions = c.health.uncompared, c.health.disputed
+	disputed := slices.Sorted(slices.Values(c.disputedTables))
 	status.DisputedTables = disputed[:min(len(disputed), statusTop)]
 	sum := s.processes.rates(now)
 	for name, partitions := range c.down {

@@ -40,3 +40,42 @@ func BenchmarkCensus(b *testing.B) {
 	}
 	b.ReportMetric(longest.Seconds()*1000, "longest-part-ms")
 }
+
+// checkHealth compares the counts that are kept with new ones. Every test calls it, at each flush.
+func (w *world) checkHealth() {
+	const mostTables, mostPartitions = 100, 100 // beyond which it would slow the tests
+	if len(w.tables.byID) > mostTables {
+		return
+	}
+	healthOf := w.health.at(w.clock)
+	for _, t := range w.tables.byID {
+		if t.partitions.Len() > mostPartitions {
+			continue
+		}
+		if healthOf(t); t.counted.health != w.health.count(w.clock, t) {
+			w.t.Fatalf("the health of %s is kept as %+v, and is %+v", t.Table.Name, t.counted.health, w.health.count(w.clock, t))
+		}
+	}
+}
+
+func TestACensusLooksAgainOnlyAtWhatHasChanged(t *testing.T) {
+	w := newWorld(t, 6)
+	w.must(w.CreateTable(w.clock, w.call(), 0, spec("large", 1000, "heatsink:partitions", "200")))
+	w.run(time.Second)
+	large := w.tables.byName["large"]
+	look := func(when string, wantLooked uint32, wantUnhealthy bool) {
+		t.Helper()
+		if h, looked := w.health.at(w.clock)(large); looked != wantLooked || h.unhealthy > 0 != wantUnhealthy {
+			t.Errorf("%s it looked at %d partitions, and found %+v", when, looked, h)
+		}
+	}
+	look("at first", 200, false)
+	for _, g := range w.groups {
+		g.load = 1
+	}
+	w.run(time.Second)
+	look("after new figures", 0, false)
+	w.hosts[0].down = true
+	w.clock += silence
+	look("with nodes silent", 200, true)
+}

@@ -187,7 +187,7 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 	s.out.send(p.leader(), op, then)
 }
 
-// DescribeCluster returns the cluster's status. It looks at every partition at once, where a Census can do so in parts.
+// DescribeCluster returns the cluster's status. It looks at every table at once, where a Census can do so in parts.
 func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 	return NewCensus(s).Status(now)
 }

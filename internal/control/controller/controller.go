@@ -70,6 +70,7 @@ type Controller struct {
 	tables        *tableSet
 	leftovers     *leftovers
 	partitions    *partitionMap
+	health        *healthCounts
 	directories   *directories
 	lifecycle     *lifecycle
 	roll          *rollCall
@@ -117,6 +118,7 @@ func newController(cfg Config) *Controller {
 		leftovers: s.leftovers, placement: s.placement, reserving: map[*table]struct{}{},
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
+	s.health = &healthCounts{nodes: s.nodes}
 	s.directories = &directories{regrouped: true, stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},

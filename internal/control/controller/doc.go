@@ -36,6 +36,7 @@
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - Limits: whether a call would take an access key's tables past its limits.
 //   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
+//   - healthCounts: how many of each table's partitions are in trouble, counted again only after a change.
 //   - directories: the list of each table's nodes, by which they lend each other tokens.
 //   - lifecycle: creating, updating and deleting. A table is settled when it is gone, or ACTIVE with its record logged (table_description.go).
 //   - splitCredit: how many more pieces each partition may make without asking.

@@ -28,7 +28,7 @@ func TestTablesAreFoundByPatternAndByLoad(t *testing.T) {
 		{&wire.ListTablesRequest{Patterns: []string{"eu-*"}, Busiest: true}, []string{"eu-players", "eu-match"}, false},
 		{&wire.ListTablesRequest{Containing: "match", Busiest: true, Limit: 1}, []string{"us-match"}, true},
 	} {
-		list := w.ListTables(c.request)
+		list := w.ListTables(w.clock, c.request)
 		var got []string
 		for _, table := range list.Tables {
 			got = append(got, table.Name)
@@ -57,7 +57,7 @@ func BenchmarkSearch(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				w.ListTables(request)
+				w.ListTables(w.clock, request)
 			}
 		})
 	}

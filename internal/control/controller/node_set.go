@@ -43,6 +43,7 @@ type node struct {
 	version     string
 	levels      *wire.Levels // nil until it has reported
 	condition   placement.Condition
+	standing    standing // as the healthCounts last saw it
 	// The peers that it can't reach though they are up, each with since when.
 	missing      map[string]time.Duration
 	reachesPeers bool

@@ -119,7 +119,7 @@ func TestANameThatWasUsedAgainIsTheLaterTables(t *testing.T) {
 		if found := w.Routes("players"); found.Unsure == "" && found.Table.GetId() != later.Id && !found.Table.GetUnsure() {
 			t.Fatalf("routers are told %v", found)
 		}
-		if list := w.ListTables(&wire.ListTablesRequest{}); w.CheckComplete(list) == nil && (len(list.Tables) != 1 || list.Tables[0].Id != later.Id) {
+		if list := w.ListTables(w.clock, &wire.ListTablesRequest{}); w.CheckComplete(list) == nil && (len(list.Tables) != 1 || list.Tables[0].Id != later.Id) {
 			t.Fatalf("the tables are listed as %v", list)
 		}
 	}

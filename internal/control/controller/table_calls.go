@@ -242,8 +242,8 @@ func (s *Controller) DescribeDecided(first *wire.Decision, name string) *wire.Ta
 }
 
 // ListTables returns a page of tables.
-func (s *Controller) ListTables(request *wire.ListTablesRequest) *wire.TableList {
-	return s.tables.list(request)
+func (s *Controller) ListTables(now time.Duration, request *wire.ListTablesRequest) *wire.TableList {
+	return s.tables.list(now, request)
 }
 
 // CheckComplete returns an error if the page may lack a table, or have one that has been deleted.

@@ -120,7 +120,7 @@ func TestATableOpensAndEndsWithItsGlobalIndexes(t *testing.T) {
 	if g := w.wantIndex(wire.Table_ACTIVE, wire.GlobalIndex_READY); g.State.WriteBudget != 300 || g.Backfill {
 		t.Errorf("the index is %v", g)
 	}
-	if list, c := w.ListTables(&wire.ListTablesRequest{}), w.DescribeCluster(w.clock); len(list.Tables) != 1 || c.Tables != 1 || c.Indexes != 1 {
+	if list, c := w.ListTables(w.clock, &wire.ListTablesRequest{}), w.DescribeCluster(w.clock); len(list.Tables) != 1 || c.Tables != 1 || c.Indexes != 1 {
 		t.Errorf("the list is %v, and the status counts %d tables and %d indexes", list, c.Tables, c.Indexes)
 	}
 

@@ -252,7 +252,7 @@ func TestListTables(t *testing.T) {
 	}
 	var names []string
 	for request, more := (&wire.ListTablesRequest{Limit: 5, Containing: "1"}), true; more; {
-		page := w.ListTables(request)
+		page := w.ListTables(w.clock, request)
 		for _, table := range page.Tables {
 			names, request.After = append(names, table.Name), table.Name
 		}

@@ -46,6 +46,17 @@ type figures struct {
 	uncompared, hasDisputes bool
 }
 
+// vitals are all that a partition's health depends on, besides its nodes and its ledAt.
+type vitals struct {
+	route                            *wire.Route
+	span                             keyspace.Range
+	healthy, uncompared, hasDisputes bool
+}
+
+func (p *partition) vitals() vitals {
+	return vitals{p.route, p.span, p.healthy, p.uncompared, p.hasDisputes}
+}
+
 func (p *partition) id() placement.ID {
 	return placement.ID{Table: p.table.Table.Id, First: p.span.First}
 }
@@ -90,6 +101,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		if desc.Generation < p.route.Desc.Generation {
 			continue
 		}
+		before := p.vitals()
 		newer, term := status.Route.Supersedes(p.route), p.route.Term
 		if desc.Generation > p.route.Desc.Generation {
 			seen.membersChanged = seen.membersChanged || !sameMembers(p.route.Desc, desc)
@@ -113,6 +125,9 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load, status.Indexes, status.Feeds, status.Uncompared, status.Disputed}
 			p.history.Note(now, m.window, float64(p.load))
 			seen.wantsCredit = seen.wantsCredit || p.wantsCredit
+		}
+		if p.vitals() != before || t.counted.leaderless > 0 { // a leader that has come back may only have spoken again
+			t.counted.era = 0
 		}
 		m.tellPlacement(p)
 	}
@@ -202,6 +217,7 @@ func (m *partitionMap) record(p *partition) {
 // forgetLeader forgets who leads the partition.
 func (m *partitionMap) forgetLeader(p *partition) {
 	p.route, p.healthy, p.load = &wire.Route{Desc: p.route.Desc, Term: p.route.Term}, false, 0
+	p.table.counted.era = 0
 	m.tellPlacement(p)
 }
 
@@ -260,6 +276,7 @@ func (m *partitionMap) remove(t *table) {
 func (m *partitionMap) replace(now time.Duration, t *table, statuses []*wire.PartitionStatus) {
 	m.remove(t)
 	m.tables.touch(t)
+	t.counted.era = 0
 	for span, status := range newest(statuses).Overlapping(keyspace.All) {
 		p := &partition{table: t, span: span, route: status.Route, ledAt: now, history: split.NewHistory(now)}
 		t.partitions.Set(span, p)

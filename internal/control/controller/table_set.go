@@ -33,6 +33,7 @@ type table struct {
 	answered     traffic.Outcomes         // as routers have reported to this controller
 	planReceipt  func() error             // see planKept
 	tallied      share                    // what keys' tallies hold of it
+	counted      countedHealth
 }
 
 func (t *table) all() iter.Seq[*partition] {
@@ -66,8 +67,11 @@ func (t *table) describe() *wire.Table {
 }
 
 // takesRequests reports whether routers serve the table.
-func (t *table) takesRequests() bool {
-	return !t.Table.Restoring() && (t.Table.Status == wire.Table_ACTIVE || t.Table.Status == wire.Table_UPDATING)
+func (t *table) takesRequests() bool { return t.served() && !t.Table.Restoring() }
+
+// served reports whether all its partitions have been created, and it isn't being deleted.
+func (t *table) served() bool {
+	return t.Table.Status == wire.Table_ACTIVE || t.Table.Status == wire.Table_UPDATING
 }
 
 func (t *table) load() (sum float32) {
@@ -101,12 +105,14 @@ const maxTombstones = 100_000
 
 // A tableSet finds tables by ID and by name, keeps their records, and remembers those that were deleted.
 type tableSet struct {
-	byID       map[uint64]*table
-	byName     map[string]*table
-	names      []string // sorted
-	tombstones map[uint64]*wire.TableTombstone
-	buried     []*wire.TableTombstone // the same, oldest first
-	touched    map[*table]struct{}    // whose usage may have changed since the tallies last looked
+	byID        map[uint64]*table
+	byName      map[string]*table
+	names       []string // sorted
+	tombstones  map[uint64]*wire.TableTombstone
+	buried      []*wire.TableTombstone // the same, oldest first
+	touched     map[*table]struct{}    // whose usage may have changed since the tallies last looked
+	ranking     []string               // by load, until rankingEnds
+	rankingEnds time.Duration
 
 	checkAllKnown func() error            // whether the catalog may lack tables
 	checkFree     func(name string) error // whether a name that no table here has may be that of one which the catalog has missed
@@ -253,15 +259,15 @@ func (ts *tableSet) toChange(now time.Duration, name string) (*table, error) {
 }
 
 // list returns a page of tables.
-func (ts *tableSet) list(request *wire.ListTablesRequest) *wire.TableList {
+func (ts *tableSet) list(now time.Duration, request *wire.ListTablesRequest) *wire.TableList {
 	list, limit := &wire.TableList{}, min(int(cmp.Or(request.Limit, maxListed)), maxListed)
 	from, _ := slices.BinarySearch(ts.names, request.After+"\x00")
 	names, viewer := ts.names[from:], &wire.AccessKey{Tables: request.Patterns}
 	if request.Busiest {
-		names = ts.busiest()
+		names = ts.busiest(now)
 	}
 	for _, name := range names {
-		if ts.byName[name].Table.Hidden() || !strings.Contains(name, request.Containing) || len(viewer.Tables) > 0 && !viewer.Covers(name) {
+		if t := ts.byName[name]; t == nil || t.Table.Hidden() || !strings.Contains(name, request.Containing) || len(viewer.Tables) > 0 && !viewer.Covers(name) {
 			continue
 		}
 		if request.WithStreams && len(ts.byName[name].Table.Streams.GetAll()) == 0 {
@@ -275,8 +281,19 @@ func (ts *tableSet) list(request *wire.ListTablesRequest) *wire.TableList {
 	return list
 }
 
-// busiest names the tables that have traffic, by load. It looks at every partition.
-func (ts *tableSet) busiest() []string {
+// rankingLife, for each table, is about fifty times what it takes to rank it. With 30,000 that is less than the age of most partitions' figures.
+const rankingLife = 100 * time.Microsecond
+
+// busiest names the tables that have lately had traffic, by load. Some may be gone.
+func (ts *tableSet) busiest(now time.Duration) []string {
+	if now >= ts.rankingEnds {
+		ts.ranking, ts.rankingEnds = ts.rank(), now+time.Duration(len(ts.byID))*rankingLife
+	}
+	return ts.ranking
+}
+
+// rank looks at every partition.
+func (ts *tableSet) rank() []string {
 	type loaded struct {
 		name string
 		load float32

@@ -135,7 +135,7 @@ func TestAnEraIsForgottenOnlyOnceItsHoursHaveElapsed(t *testing.T) {
 	if era := w.wantStreams("").Era; era == 0 || w.groups[0].settings.History.OldestEra != era {
 		t.Errorf("partitions go by %v", w.groups[0].settings.History)
 	}
-	if listed := w.ListTables(&wire.ListTablesRequest{WithStreams: true}).Tables; len(listed) > 0 {
+	if listed := w.ListTables(w.clock, &wire.ListTablesRequest{WithStreams: true}).Tables; len(listed) > 0 {
 		t.Errorf("it is still listed: %v", listed)
 	}
 }

@@ -36,11 +36,12 @@ func (s *Controller) DescribeHistory(request *wire.HistoryRequest) *wire.History
 
 // AddHealth says of each table in a list how it fares just now, with its global indexes.
 func (s *Controller) AddHealth(now time.Duration, list *wire.TableList) {
-	rates := s.processes.rates(now)
+	rates, healthOf := s.processes.rates(now), s.health.at(now)
 	for _, shown := range list.Tables {
-		h, part := s.health(now, s.tables.byID[shown.Id]), rates.Table(shown.Name)
+		h, _ := healthOf(s.tables.byID[shown.Id])
+		part := rates.Table(shown.Name)
 		for hidden := range s.tables.hiddenOf(shown) {
-			index := s.health(now, hidden)
+			index, _ := healthOf(hidden)
 			h.down, h.unhealthy = h.down+index.down, h.unhealthy+index.unhealthy
 			for i, n := range rates.Table(hidden.Table.Name).Outcomes {
 				part.Outcomes[i] += n
@@ -57,44 +58,25 @@ func (s *Controller) NotableTables(now time.Duration, n int) (tables []traffic.T
 	var lately traffic.Sum
 	lately.Add(s.history.before, 1)
 	lately.Add(s.history.sum.Top(n), 1)
+	healthOf := s.health.at(now)
 	for _, part := range lately.Top(n).Tables {
 		if t := s.tables.byName[part.Table]; t != nil {
-			tables = append(tables, traffic.Table{Name: part.Table, Outcomes: t.answered, Leaderless: s.health(now, t).down})
+			h, _ := healthOf(t)
+			tables = append(tables, traffic.Table{Name: part.Table, Outcomes: t.answered, Leaderless: h.down})
 		}
 	}
 	return tables
 }
 
-// health counts a table's partitions.
-type health struct {
-	all, unhealthy, leaderless uint32
-	down                       uint32 // leaderless, of a table that has been served
-}
-
-func (s *Controller) health(now time.Duration, t *table) (h health) {
-	for p := range t.all() {
-		h.all++
-		if !s.nodes.led(now, p) {
-			h.leaderless++
-		}
-		if !s.nodes.healthy(now, p) {
-			h.unhealthy++
-		}
-	}
-	if status := t.Table.Status; s.nodes.warm(now) && (status == wire.Table_ACTIVE || status == wire.Table_UPDATING) {
-		h.down = h.leaderless
-	}
-	return h
-}
-
-// recordOutages looks at every partition, but only while a node is down.
+// recordOutages looks at every table, but only while a node is down.
 func (s *Controller) recordOutages(now time.Duration) {
 	if now < s.nextCensus || !s.nodes.anyDown(now) {
 		return
 	}
 	s.nextCensus = now + saveEvery
+	healthOf := s.health.at(now)
 	for _, t := range s.tables.byID {
-		if h := s.health(now, t); h.down > 0 {
+		if h, _ := healthOf(t); h.down > 0 {
 			s.history.leaderless(t.Table.Name, h.down)
 		}
 	}

@@ -141,7 +141,7 @@ func TestAnOutageThatNoClientMeetsIsShownAndRemembered(t *testing.T) {
 		h.down = true
 	}
 	w.run(silence + time.Second)
-	list := w.ListTables(&wire.ListTablesRequest{})
+	list := w.ListTables(w.clock, &wire.ListTablesRequest{})
 	w.AddHealth(w.clock, list)
 	if c := w.DescribeCluster(w.clock); c.UnavailableTables != 1 || c.Traffic.Tables[0].Table != "idle" || list.Tables[0].Traffic.Leaderless == 0 {
 		t.Errorf("the status is %v, and the list %v", c, list)

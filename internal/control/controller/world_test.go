@@ -134,6 +134,7 @@ func (w *world) call() uint64 {
 func (w *world) commit() []Command {
 	out := w.Flush(w.clock)
 	w.checkTallies()
+	w.checkHealth()
 	for key, value := range out.Records {
 		if w.catalog[key] = value; value == nil {
 			delete(w.catalog, key)

@@ -1,0 +1,126 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/control/client"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+)
+
+// After an election every node reports in full, which is seconds of work in a large cluster. So reports wait in lines, and only the first
+// of each asks for the controller. No other call then waits behind thousands, and a brief report waits behind no full one.
+
+// putOffAfter is how long a full report may wait. Much longer, and its node would send it through the other processes too, and then seem silent.
+const putOffAfter = time.Second
+
+// A line has a place for the one whose turn it is.
+type line chan struct{}
+
+// pass calls f in the caller's turn, and reports whether that came before the context ended.
+func (in line) pass(ctx context.Context, f func()) bool {
+	select {
+	case in <- struct{}{}:
+		defer func() { <-in }()
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return false
+	}
+	f()
+	return true
+}
+
+// inLine is like with, but drops the work if its caller has gone.
+func (l *leader) inLine(ctx context.Context, in line, f func(*controller.Controller, time.Duration)) error {
+	if in.pass(ctx, func() { l.with(f) }) {
+		return nil
+	}
+	l.metrics.dropped.Inc()
+	return errDeposed
+}
+
+// takeReport gives f the report in its turn. A full one that is put off counts as a brief one, and must be asked for again.
+func (l *leader) takeReport(ctx context.Context, report *wire.NodeReport, f func(*controller.Controller, time.Duration)) (putOff bool, _ error) {
+	if putOff = report.Full; putOff {
+		patience, cancel := context.WithTimeout(ctx, putOffAfter)
+		defer cancel()
+		if l.fullReports.pass(patience, func() { l.with(f) }) {
+			return false, nil
+		}
+		report.Full, report.Led = false, nil
+	}
+	return putOff, l.inLine(ctx, l.briefReports, f)
+}
+
+// Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
+func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if report.GetNode().GetAddress() == "" {
+		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
+	}
+	if s.tooOld(report.Node.Address, report.Levels) {
+		return &wire.NodeReportAck{Level: uint32(s.level.Level())}, nil
+	}
+	l.sender.heard(report.Node)
+	ack, voters := new(wire.NodeReportAck), 0
+	heard := l.sender.hearWay(report.Node.Address, relayedBy(ctx))
+	switch heard {
+	case heardInVain:
+		hint(ctx, client.Self)
+		return nil, status.Errorf(codes.FailedPrecondition, "control can't call this node at %s: check the firewall, and --advertise", report.Node.Address)
+	case heardOnce:
+		ack.Ops = l.sender.collect(report.Node.Address)
+	}
+	admitted := false
+	putOff, dropped := l.takeReport(ctx, report, func(st *controller.Controller, now time.Duration) {
+		if admitted, err = st.Escrow.Admit(now, report); !admitted {
+			return
+		}
+		ack.WantFull, ack.LostStores = st.Report(now, report) || heard == heardTwice, l.lost
+		controller.TellOfLinks(st, report.Node.Address, ack)
+		ack.Replicated = st.Replicated(now, report.Node.Address)
+		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
+		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.SpareStores().EarlierStoresUnneeded(now, report.Node)
+		voters = st.NodesInService()
+		ack.Nodes = st.NodeListFor(report)
+	})
+	if dropped != nil { // the node will say it all again
+		return nil, dropped
+	}
+	if !admitted {
+		return &wire.NodeReportAck{WantFull: true, RefillsToBegin: true}, err // it may have lost its disk, so it must not call itself ready yet
+	}
+	ack.WantFull = ack.WantFull || putOff
+	ack.Level = uint32(s.level.Level())
+	s.time.hearNode(report, voters, ack)
+	s.metrics.reports.Inc()
+	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
+	return ack, nil
+}
+
+// ReportMember doesn't wait for a commit either.
+func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.ClusterLevel, error) {
+	if report.GetMember().GetRole() == wire.Process_ROUTER {
+		defer s.member.Routers.Hear(report.GetMember().GetAddress())()
+	}
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if report.GetMember().GetAddress() == "" {
+		return nil, status.Error(codes.InvalidArgument, "a report must name its sender")
+	}
+	answer := &wire.ClusterLevel{Level: uint32(s.level.Level())}
+	if s.tooOld(report.Member.Address, report.Member.Levels) {
+		return answer, nil
+	}
+	return answer, l.inLine(ctx, l.briefReports, func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
+}
