@@ -46,7 +46,7 @@ type leader struct {
 	mu             sync.Mutex
 	controller     *controller.Controller
 	now            time.Duration
-	lastTick       time.Time
+	lastTick       time.Time     // zero until the first plan has been followed, since no node can be heard before then
 	committed      chan struct{} // closed by the next commit; nil if nobody waits
 	callers        int           // who wait for it
 	changed        chan struct{} // closed when the controller's cursor has moved, and every idleAnswerEvery
@@ -76,6 +76,9 @@ func (l *leader) besidePlan(f func(s *controller.Controller, now time.Duration))
 }
 
 func (l *leader) tick() (now time.Duration) {
+	if l.lastTick.IsZero() {
+		return 0
+	}
 	tick := time.Now()
 	l.now, l.lastTick = l.now+min(tick.Sub(l.lastTick), longestTick), tick
 	return l.now
@@ -95,7 +98,7 @@ func (l *leader) beginPlan(p plan) {
 		l.besidePlan(func(_ *controller.Controller, now time.Duration) {
 			p.Follow(now)
 			close(l.planned)
-			l.planned = nil
+			l.planned, l.lastTick = nil, time.Now()
 		})
 		l.nudge()
 	}()
@@ -184,8 +187,9 @@ func (l *leader) poll(ctx context.Context, limit time.Duration, reached func(*co
 	}
 }
 
-// run commits and sends what the controller has decided, until the term ends.
-func (l *leader) run(commit func(context.Context, map[string][]byte) error) error {
+// run commits and sends what the controller has decided, until the term ends. It calls serve as soon as others may use the controller.
+func (l *leader) run(commit func(context.Context, map[string][]byte) error, serve func()) error {
+	serve = sync.OnceFunc(serve)
 	ticker := time.NewTicker(controller.RetryEvery)
 	defer ticker.Stop()
 	for cursor := uint64(0); ; {
@@ -204,6 +208,7 @@ func (l *leader) run(commit func(context.Context, map[string][]byte) error) erro
 			waiting = l.takeWaiting(out.Settled, cursor != s.Cursor())
 			cursor = s.Cursor()
 		})
+		serve()
 		if err := level.Supported(out.Level); err != nil {
 			return err
 		}

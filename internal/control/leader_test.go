@@ -40,7 +40,7 @@ func TestMapsDoNotWaitForAPlanButStillProveTheTerm(t *testing.T) {
 		l.sender = newSender(l.ctx, nil, l.answer)
 		s.leader.Store(l)
 		var commits atomic.Int32
-		go l.run(func(context.Context, map[string][]byte) error { commits.Add(1); return nil })
+		go l.run(func(context.Context, map[string][]byte) error { commits.Add(1); return nil }, func() {})
 		synctest.Wait()
 
 		plan, before := make(slowPlan), commits.Load()

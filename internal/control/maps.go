@@ -1,11 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
@@ -40,16 +43,21 @@ func (m *mapsSnapshots) part(ctx context.Context, request *wire.MapsRequest) (*w
 	return parts[slices.IndexFunc(parts, func(p *wire.MapsPart) bool { return p.Last > request.After || p.Last == "" })], nil
 }
 
-// make lets other calls have their turns between the parts.
+// make lets other calls have their turns between the parts. Packing a part takes three times as long as gathering it.
 func (m *mapsSnapshots) make() (parts mapsSnapshot, rest time.Duration, _ error) {
 	l := m.leader
+	var packing errgroup.Group
+	packing.SetLimit(3)
 	for last := ""; len(parts) == 0 || last != ""; {
 		var list *wire.RoutesList
 		l.besidePlan(func(s *controller.Controller, _ time.Duration) { list, last = s.Maps.After(last) })
-		parts = append(parts, &wire.MapsPart{Maps: client.Pack(list), Last: last, Series: m.series})
+		part := &wire.MapsPart{Last: last, Series: m.series}
+		parts = append(parts, part)
+		packing.Go(func() error { part.Maps = client.Pack(list); return nil })
 		l.metrics.fetched.Add(float64(len(list.Tables)))
 	}
-	if _, err := decideIn(l.ctx, l, l.besidePlan, func(*controller.Controller, time.Duration) (any, error) { return nil, nil }); err != nil {
+	_, err := decideIn(l.ctx, l, l.besidePlan, func(*controller.Controller, time.Duration) (any, error) { return nil, nil })
+	if err := cmp.Or(err, packing.Wait()); err != nil {
 		return nil, 0, err
 	}
 	m.latest.Store(&parts)

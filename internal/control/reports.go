@@ -15,8 +15,8 @@ import (
 // After an election every node reports in full, which is seconds of work in a large cluster. So reports wait in lines, and only the first
 // of each asks for the controller. No other call then waits behind thousands, and a brief report waits behind no full one.
 
-// putOffAfter is how long a full report may wait. Much longer, and its node would send it through the other processes too, and then seem silent.
-const putOffAfter = time.Second
+// putOffAfter is how long a full report may wait. Much longer, and its node would send it to the other processes too, and in the end seem silent.
+const putOffAfter = 200 * time.Millisecond
 
 // A line has a place for the one whose turn it is.
 type line chan struct{}

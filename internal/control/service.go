@@ -38,6 +38,8 @@ const (
 	watchGap = 50 * time.Millisecond
 	// timeHold paces a router that asks for the time until the nodes have agreed on it.
 	timeHold = 150 * time.Millisecond
+	// openingHold ends before a caller would take this process for silent.
+	openingHold = time.Second
 	// reopenAfter follows a failure to read the catalog.
 	reopenAfter = time.Second
 )
@@ -56,22 +58,25 @@ type service struct {
 	level   *client.LevelKeeper
 	backups *backups.Store // nil without --backups
 	leader  atomic.Pointer[leader]
+	opening atomic.Pointer[chan struct{}] // closed once the latest term is being served, or has failed to begin
 	time    timekeeper
 }
 
 func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	began := time.Now()
+	began, opening := time.Now(), make(chan struct{})
+	s.opening.Store(&opening)
 	st, err := s.openController(ctx, term)
 	if err != nil {
+		close(opening)
 		slog.Error("elected, but can't read the catalog", "err", err)
 		s.level.StopIfUnknown(err)
 		wait.For(ctx, reopenAfter)
 		return
 	}
 	l := &leader{
-		ctx: ctx, term: term, metrics: s.metrics, level: s.level.Gate, controller: st, lastTick: time.Now(), lost: st.Lost(),
+		ctx: ctx, term: term, metrics: s.metrics, level: s.level.Gate, controller: st, lost: st.Lost(),
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
 		surveys: make(chan struct{}, maxSurveys), briefReports: make(line, 1), fullReports: make(line, 1),
 	}
@@ -83,12 +88,14 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
 	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date, s.cfg.Control...)
 	var managing sync.WaitGroup
-	managing.Go(func() { l.backups.Run(ctx) })
-	managing.Go(func() { l.sets.Run(ctx) })
-	managing.Go(func() { s.member.WatchReach(ctx, term) })
-	s.leader.Store(l)
-	slog.Info("elected", "loaded_in", time.Since(began))
-	err = l.run(term.Commit)
+	err = l.run(term.Commit, func() {
+		managing.Go(func() { l.backups.Run(ctx) })
+		managing.Go(func() { l.sets.Run(ctx) })
+		managing.Go(func() { s.member.WatchReach(ctx, term) })
+		s.leader.Store(l)
+		close(opening)
+		slog.Info("elected", "loaded_in", time.Since(began))
+	})
 	s.level.StopIfUnknown(err)
 	s.leader.Store(nil)
 	end()
@@ -98,7 +105,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 }
 
 func (s *service) openController(ctx context.Context, term *catalog.Term) (*controller.Controller, error) {
-	records, err := term.Load(ctx)
+	records, err := term.Load(ctx, controller.Stretches...)
 	if err != nil {
 		return nil, err
 	}
@@ -137,6 +144,19 @@ func (s *service) elected(ctx context.Context) (*leader, error) {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(client.AwaitedTrailer, awaited)) // it is only shown to operators
 	}
 	return nil, errDeposed
+}
+
+// electedSoon is elected for the calls that requests may be waiting for. They are held while the catalog is being read,
+// so that they are first in line, and their callers aren't pausing between tries.
+func (s *service) electedSoon(ctx context.Context) (*leader, error) {
+	if opening := s.opening.Load(); opening != nil {
+		select {
+		case <-*opening:
+		case <-time.After(openingHold):
+		case <-ctx.Done():
+		}
+	}
+	return s.elected(ctx)
 }
 
 func hint(ctx context.Context, elected string) {
@@ -261,7 +281,7 @@ func (s *service) ListTables(ctx context.Context, request *wire.ListTablesReques
 }
 
 func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wire.RoutesList, error) {
-	l, err := s.elected(ctx)
+	l, err := s.electedSoon(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -273,7 +293,7 @@ func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wir
 }
 
 func (s *service) GetMaps(ctx context.Context, request *wire.MapsRequest) (*wire.MapsPart, error) {
-	l, err := s.elected(ctx)
+	l, err := s.electedSoon(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/sys/wait"
 )
@@ -18,8 +19,6 @@ const (
 	recordPrefix, recordsEnd = "r/", "r0"
 	// commitTimeout ends a term whose writes go nowhere.
 	commitTimeout = 5 * time.Second
-	// pageRecords bounds the memory that etcd uses for one read of a load.
-	pageRecords = 20000
 )
 
 // ErrDeposed means that the term is over.
@@ -98,13 +97,11 @@ func (e *etcd) beginTerm(ctx context.Context, processes int) (*Term, error) {
 
 // Load returns every record, and must come before any Commit. If they are
 // damaged it stops this member, which then rejoins with another's copy.
-func (t *Term) Load(ctx context.Context) (map[string][]byte, error) {
-	records, err := t.read(ctx)
+// It is quicker if it is given some names, in order, that divide the records evenly.
+func (t *Term) Load(ctx context.Context, stretches ...string) (map[string][]byte, error) {
+	records, err := t.read(ctx, stretches)
 	if err != nil {
 		return nil, err
-	}
-	for name, value := range records {
-		t.digest.set(name, present(value))
 	}
 	stored, err := t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(digestKey), Revision: t.revision})
 	if err == nil && len(stored.Kvs) > 0 {
@@ -115,23 +112,38 @@ func (t *Term) Load(ctx context.Context) (map[string][]byte, error) {
 	return records, err
 }
 
-func (t *Term) read(ctx context.Context) (map[string][]byte, error) {
-	records := map[string][]byte{}
-	for from := recordPrefix; ; {
-		page, err := t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{
-			Key: []byte(from), RangeEnd: []byte(recordsEnd), Limit: pageRecords, Revision: t.revision,
+// read reads the stretches of names side by side.
+func (t *Term) read(ctx context.Context, starts []string) (map[string][]byte, error) {
+	bounds := []string{recordPrefix}
+	for _, name := range starts {
+		bounds = append(bounds, recordPrefix+name)
+	}
+	bounds = append(bounds, recordsEnd)
+	stretches := make([]*etcdserverpb.RangeResponse, len(bounds)-1)
+	var reading errgroup.Group
+	for i := range stretches {
+		reading.Go(func() (err error) {
+			stretches[i], err = t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(bounds[i]), RangeEnd: []byte(bounds[i+1]), Revision: t.revision})
+			return err
 		})
-		if err != nil {
-			return nil, err
-		}
-		for _, kv := range page.Kvs {
-			records[string(kv.Key[len(recordPrefix):])] = kv.Value
-			from = string(kv.Key) + "\x00"
-		}
-		if !page.More {
-			return records, nil
+	}
+	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
+	count := 0
+	for _, stretch := range stretches {
+		count += len(stretch.Kvs)
+	}
+	records := make(map[string][]byte, count)
+	t.digest.hashes = make(map[string]uint64, count)
+	for _, stretch := range stretches {
+		for _, kv := range stretch.Kvs {
+			name := string(kv.Key[len(recordPrefix):])
+			records[name] = kv.Value
+			t.digest.set(name, present(kv.Value))
 		}
 	}
+	return records, nil
 }
 
 // Commit writes the records, all or none; a nil value deletes. Success also proves that no later

@@ -151,15 +151,20 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 				proto.Merge(reply.(proto.Message), a.reply)
 				return a.err
 			}
+			named := slices.Index(f.addresses, a.elected)
 			if a.elected == Self {
 				next, reason = a.from, status.Convert(a.err).Message()
-			} else if i := slices.Index(f.addresses, a.elected); i >= 0 && !refused[i] {
-				next = i
+			} else if named >= 0 && !refused[named] {
+				next = named
 			}
 			if refused[a.from], refusals = true, refusals+1; refusals%len(f.conns) == 0 {
 				clear(refused) // followers go on naming a leader that has died, so each round tries all
 			}
-			timer.Reset(pause(refusals - len(f.conns)))
+			if named >= 0 && trying[named] { // it is most likely busy, and every try sends the whole request again
+				timer.Reset(patience)
+			} else {
+				timer.Reset(pause(refusals - len(f.conns)))
+			}
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,10 +21,7 @@ func (s *Controller) NodesInService() int { return len(s.nodes.byAddress) - s.no
 
 // NodeAddresses returns a digest of all nodes' addresses, and the addresses too unless that digest is the known one.
 func (s *Controller) NodeAddresses(known uint64) (addresses []string, digest uint64) {
-	for address := range s.nodes.byAddress {
-		digest += xxhash.Sum64String(address)
-	}
-	if digest == known {
+	if digest = s.nodes.digest; digest == known {
 		return nil, digest
 	}
 	return slices.Sorted(maps.Keys(s.nodes.byAddress)), digest

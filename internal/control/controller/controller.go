@@ -85,6 +85,7 @@ type Controller struct {
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
+	firstPlan     *Plan // until the first Flush
 	nextReview    time.Duration
 	nextCensus    time.Duration
 	shortfalls    shortfalls
@@ -185,7 +186,10 @@ type Output struct {
 
 // Flush does what earlier calls have left, and whatever is due.
 func (s *Controller) Flush(now time.Duration) Output {
-	var plan *Plan
+	plan := s.firstPlan
+	if s.firstPlan = nil; plan != nil {
+		return Output{Plan: plan, Level: s.Levels.current, Work: s.out.take()}
+	}
 	if now >= s.nextReview {
 		s.nextReview = now + reviewEvery
 		plan = s.review(now)
@@ -234,7 +238,17 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	}
 	if s.nodes.warm(now) {
 		s.placement.SpreadRefills(s.Levels.allows(level.SpreadRefills))
-		plan = &Plan{s: s, at: now}
+		var steps []placement.Step
+		plan = &Plan{
+			make: func() { steps = s.placement.Plan(now) },
+			follow: func(now time.Duration) {
+				for _, step := range steps {
+					s.takeStep(now, step)
+				}
+				s.preparations.review(now)
+				s.merger.review(now)
+			},
+		}
 	}
 	return plan
 }

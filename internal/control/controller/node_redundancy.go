@@ -50,7 +50,7 @@ func repeats(zones []string) bool {
 	return len(slices.Compact(zones)) < len(zones)
 }
 
-// shortfalls says who lacks replicas. Finding that takes a look at every partition, so one look serves all the nodes that ask for a while.
+// shortfalls says who lacks replicas. Finding that takes a look at every table, so one look serves all the nodes that ask for a while.
 type shortfalls struct {
 	at    time.Duration
 	nodes map[string]bool // the members of unhealthy partitions
@@ -61,9 +61,13 @@ type shortfalls struct {
 	hosted    map[string]int // for each zone, how many of those have a voter there
 }
 
-func (ns *nodeSet) findShortfalls(now time.Duration, tables map[uint64]*table) shortfalls {
+func (hc *healthCounts) findShortfalls(now time.Duration, tables map[uint64]*table) shortfalls {
+	ns, healthOf := hc.nodes, hc.at(now)
 	found, spreads := shortfalls{at: now, nodes: map[string]bool{}, hosted: map[string]int{}}, ns.zones() >= zonesForSafety
 	for _, t := range tables {
+		if h, _ := healthOf(t); h.unhealthy == 0 && (h.inOneZone == 0 || !spreads) {
+			continue
+		}
 		for p := range t.all() {
 			if !ns.healthy(now, p) {
 				found.repairs = found.repairs || ns.hasLostMember(now, p)
@@ -104,7 +108,7 @@ func (s *Controller) Replicated(now time.Duration, address string) bool {
 		return false
 	}
 	if now-s.shortfalls.at >= time.Second {
-		s.shortfalls = s.nodes.findShortfalls(now, s.tables.byID)
+		s.shortfalls = s.health.findShortfalls(now, s.tables.byID)
 	}
 	return s.shortfalls.at >= n.askingSince+silence && !s.shortfalls.concern(address, n.record.Zone)
 }

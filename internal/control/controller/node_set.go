@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -74,6 +75,7 @@ func (n *node) wantsFull(now time.Duration) bool {
 // A nodeSet knows the storage nodes, judges which of them are alive, and keeps placement told.
 type nodeSet struct {
 	byAddress map[string]*node
+	digest    uint64        // of the addresses
 	lost      []uint64      // stores that an operator has declared lost
 	cutOffAt  time.Duration // when nearly all were last silent
 	replaced  int           // as of the last review: dead, with nothing left on them
@@ -83,6 +85,12 @@ type nodeSet struct {
 	history   *history
 	out       *outbox
 	log       *slog.Logger
+}
+
+// add takes a node at a new address.
+func (ns *nodeSet) add(address string, n *node) {
+	ns.byAddress[address] = n
+	ns.digest += xxhash.Sum64String(address)
 }
 
 // warm reports whether the nodes have had time to tell a new controller how things stand.
@@ -192,7 +200,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	n := ns.byAddress[address]
 	if n == nil {
 		n = &node{record: &wire.NodeRecord{}}
-		ns.byAddress[address] = n
+		ns.add(address, n)
 		ns.log.Info("a node has joined", "node", address, "zone", report.Zone, "version", report.Version)
 	}
 	if !n.asksIfReplicated || !n.record.Node.EqualVT(report.Node) {
@@ -248,7 +256,8 @@ func (ns *nodeSet) introduce(now time.Duration, id *wire.Identity) (added *node)
 	n := ns.byAddress[id.Address]
 	if n == nil && id.Address != "" {
 		n = &node{record: &wire.NodeRecord{Node: id}}
-		ns.byAddress[id.Address], added = n, n
+		added = n
+		ns.add(id.Address, n)
 	} else if n == nil || n.identity().Store != 0 || id.Store == 0 {
 		return nil
 	}
@@ -316,6 +325,7 @@ func (ns *nodeSet) change(now time.Duration, change *wire.NodeChange) (*wire.Nod
 			return nil, status.Errorf(codes.FailedPrecondition, "%s still holds %d replicas: drain it first", change.Address, last.Replicas)
 		}
 		delete(ns.byAddress, change.Address)
+		ns.digest -= xxhash.Sum64String(change.Address)
 		ns.out.delete(key)
 		return last, nil
 	default:

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/data/keyspace"
@@ -45,7 +46,10 @@ func partitionKey(id placement.ID) string {
 	return partitionPrefix + keyspace.Format(id.Table) + "/" + keyspace.Format(id.First)
 }
 
-// Open returns the controller that these records describe.
+// Stretches are keys that divide a large catalog about evenly, so that its owner can read the parts side by side.
+var Stretches = []string{partitionPrefix + "4", partitionPrefix + "8", partitionPrefix + "c", tablePrefix, tablePrefix + "8"}
+
+// Open returns the controller that these records describe. If the owner plans, its first call must be Flush.
 func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s := newController(cfg)
 	// Partitions come after their tables, and in hash order.
@@ -75,15 +79,32 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.Escrow.callRoll(0)
 	s.roll.over = s.roll.sure // one that an earlier controller has finished doesn't begin again
 	s.Revocations.keepAnAdministrator()
-	for _, t := range inOrder(maps.Values(s.tables.byID)) {
-		for p := range t.all() {
-			s.partitions.tellPlacement(p)
-		}
-		s.directories.invalidate(t)
+	tables := inOrder(maps.Values(s.tables.byID))
+	for _, t := range tables {
 		s.catchUp.adopt(t)
-		s.lifecycle.adopt(t)
-		s.Limits.adopt(t)
-		s.reconsider(t)
+	}
+	rest := &Plan{ // which no map depends on
+		make: func() {
+			for _, t := range tables {
+				for p := range t.all() {
+					s.partitions.tellPlacement(p)
+				}
+			}
+		},
+		follow: func(time.Duration) {
+			for _, t := range tables {
+				s.directories.invalidate(t)
+				s.lifecycle.adopt(t)
+				s.Limits.adopt(t)
+				s.reconsider(t)
+			}
+		},
+	}
+	if cfg.OwnerPlans {
+		s.firstPlan = rest
+	} else {
+		rest.Make()
+		rest.Follow(0)
 	}
 	return s, nil
 }
@@ -127,7 +148,7 @@ func (s *Controller) load(key string, value []byte) (err error) {
 	case prefix+"/" == nodePrefix:
 		n := &node{record: new(wire.NodeRecord)}
 		if err = n.record.UnmarshalVT(value); err == nil {
-			s.nodes.byAddress[rest] = n
+			s.nodes.add(rest, n)
 			s.nodes.assess(0, n)
 			s.placement.SetCell(rest, int(n.record.Membership.GetCell()))
 		}
