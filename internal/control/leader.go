@@ -29,19 +29,18 @@ const idleAnswerEvery = client.WatchHold - 2*watchGap
 // A leader is the elected process, for one term. Calls take turns on the controller, and then wait
 // for the next commit, which carries all their changes together and proves that the term lasts.
 type leader struct {
-	ctx     context.Context // ends with the term
-	term    *catalog.Term
-	sender  *sender
-	backups *backups.Manager
-	sets    *backups.Sets
-	maps    *mapsSnapshots
-	status  shared[*wire.ClusterStatus]
-	metrics *metrics
-	level   *level.Gate // the process's, which hears of a level only once that is committed
-	wake    chan struct{}
-	surveys chan struct{} // a semaphore
-
-	briefReports, fullReports line
+	ctx         context.Context // ends with the term
+	term        *catalog.Term
+	sender      *sender
+	backups     *backups.Manager
+	sets        *backups.Sets
+	maps        *mapsSnapshots
+	status      shared[*wire.ClusterStatus]
+	metrics     *metrics
+	level       *level.Gate // the process's, which hears of a level only once that is committed
+	wake        chan struct{}
+	surveys     chan struct{} // a semaphore
+	fullReports chan struct{} // likewise
 
 	mu             sync.Mutex
 	controller     *controller.Controller
@@ -73,6 +72,19 @@ func (l *leader) besidePlan(f func(s *controller.Controller, now time.Duration))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	f(l.controller, l.tick())
+}
+
+// unlessGone gives f a turn on the controller, but drops it if its caller has given up by then. Such callers try again, and would keep control behind for good.
+func (l *leader) unlessGone(ctx context.Context, turn func(func(*controller.Controller, time.Duration)), f func(*controller.Controller, time.Duration)) (err error) {
+	turn(func(s *controller.Controller, now time.Duration) {
+		if ctx.Err() != nil {
+			l.metrics.dropped.Inc()
+			err = errDeposed
+			return
+		}
+		f(s, now)
+	})
+	return err
 }
 
 func (l *leader) tick() (now time.Duration) {
@@ -136,20 +148,19 @@ func (l *leader) awaitCatchUp(ctx context.Context) (err error) {
 	return l.pass(ctx, l.controller.Escrow.CheckCaughtUp)
 }
 
-// decideIn waits only for the commit, and takes the way to get at the controller. It doesn't call f if the caller has gone before its turn.
+// decideIn waits only for the commit, and takes the way to get at the controller.
 func decideIn[T any](ctx context.Context, l *leader, turn func(func(*controller.Controller, time.Duration)), f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
 	var committed chan struct{}
-	turn(func(s *controller.Controller, now time.Duration) {
-		if ctx.Err() != nil {
-			l.metrics.dropped.Inc()
-			return
-		}
+	dropped := l.unlessGone(ctx, turn, func(s *controller.Controller, now time.Duration) {
 		if answer, err = f(s, now); l.committed == nil {
 			l.committed = make(chan struct{})
 		}
 		committed = l.committed
 		l.callers++
 	})
+	if dropped != nil {
+		return answer, dropped
+	}
 	l.nudge()
 	select {
 	case <-committed:

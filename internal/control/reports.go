@@ -12,49 +12,26 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// After an election every node reports in full, which is seconds of work in a large cluster. So reports wait in lines, and only the first
-// of each asks for the controller. No other call then waits behind thousands, and a brief report waits behind no full one.
+// After an election every node reports in full, which is seconds of work in a large cluster.
+const (
+	// maxFullReports is how many of those may ask for the controller at once, so that no other call waits behind thousands.
+	// With only one, they would get next to no turns while hundreds of other calls wait too.
+	maxFullReports = 16
+	// putOffAfter is how long the others wait. Much longer, and their nodes would send them to the other processes too, and in the end seem silent.
+	putOffAfter = 200 * time.Millisecond
+)
 
-// putOffAfter is how long a full report may wait. Much longer, and its node would send it to the other processes too, and in the end seem silent.
-const putOffAfter = 200 * time.Millisecond
-
-// A line has a place for the one whose turn it is.
-type line chan struct{}
-
-// pass calls f in the caller's turn, and reports whether that came before the context ended.
-func (in line) pass(ctx context.Context, f func()) bool {
-	select {
-	case in <- struct{}{}:
-		defer func() { <-in }()
-	case <-ctx.Done():
-	}
-	if ctx.Err() != nil {
-		return false
-	}
-	f()
-	return true
-}
-
-// inLine is like with, but drops the work if its caller has gone.
-func (l *leader) inLine(ctx context.Context, in line, f func(*controller.Controller, time.Duration)) error {
-	if in.pass(ctx, func() { l.with(f) }) {
-		return nil
-	}
-	l.metrics.dropped.Inc()
-	return errDeposed
-}
-
-// takeReport gives f the report in its turn. A full one that is put off counts as a brief one, and must be asked for again.
+// takeReport calls f in the report's turn. A full one that is put off is made a brief one, and must be asked for again.
 func (l *leader) takeReport(ctx context.Context, report *wire.NodeReport, f func(*controller.Controller, time.Duration)) (putOff bool, _ error) {
-	if putOff = report.Full; putOff {
-		patience, cancel := context.WithTimeout(ctx, putOffAfter)
-		defer cancel()
-		if l.fullReports.pass(patience, func() { l.with(f) }) {
-			return false, nil
+	if report.Full {
+		select {
+		case l.fullReports <- struct{}{}:
+			defer func() { <-l.fullReports }()
+		case <-time.After(putOffAfter):
+			putOff, report.Full, report.Led = true, false, nil
 		}
-		report.Full, report.Led = false, nil
 	}
-	return putOff, l.inLine(ctx, l.briefReports, f)
+	return putOff, l.unlessGone(ctx, l.with, f)
 }
 
 // Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
@@ -122,5 +99,5 @@ func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (
 	if s.tooOld(report.Member.Address, report.Member.Levels) {
 		return answer, nil
 	}
-	return answer, l.inLine(ctx, l.briefReports, func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
+	return answer, l.unlessGone(ctx, l.with, func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
 }

@@ -127,7 +127,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.NodesDigest, report.Membership = n.allNodes.latest.Load().GetDigest(), n.allNodes.latest.Load().GetMembership()
 	if full {
 		report.Nodes, report.Revocations = n.allNodes.latest.Load().GetAddresses(), n.revoked.saved.Load()
-		report.Deposits = n.deposits.saved.Load()
+		report.Deposits, report.FirstBoot = n.deposits.saved.Load(), n.marked.first
 	}
 	alive, dead := n.mesh.census()
 	report.PeersUp, report.PeersDown = uint32(len(alive)), dead

@@ -192,7 +192,7 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
 	c := &wire.ClusterStatus{
 		PartitionsAstray: uint32(s.placement.Astray()),
-		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: append(s.strays.waiting(), s.Escrow.waiting(now)...),
+		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.knowsAllTables() && s.placement.CanPlace(), Waiting: append(s.strays.waiting(), s.Escrow.waiting(now)...),
 		Lagging: s.tables.lagging(), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {

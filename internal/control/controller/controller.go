@@ -82,10 +82,11 @@ type Controller struct {
 	merger        *merger
 	preparations  *preparations
 	streams       *streams
+	enlargements  *enlargements
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
-	firstPlan     *Plan // until the first Flush
+	firstPlan     Plan // until the first Flush
 	nextReview    time.Duration
 	nextCensus    time.Duration
 	shortfalls    shortfalls
@@ -138,6 +139,7 @@ func newController(cfg Config) *Controller {
 		byTable: map[*table]*spreading{}, due: map[*table]struct{}{}, date: s.date, tables: s.tables, lifecycle: s.lifecycle, placement: s.placement,
 		merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
 	}
+	s.enlargements = &enlargements{byTable: map[*table]*enlargement{}, tables: s.tables, placement: s.placement, take: s.takeStep}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, streams: s.streams, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
@@ -186,10 +188,11 @@ type Output struct {
 
 // Flush does what earlier calls have left, and whatever is due.
 func (s *Controller) Flush(now time.Duration) Output {
-	plan := s.firstPlan
-	if s.firstPlan = nil; plan != nil {
-		return Output{Plan: plan, Level: s.Levels.current, Work: s.out.take()}
+	if first := s.firstPlan; first.make != nil {
+		s.firstPlan = Plan{}
+		return Output{Plan: &first, Level: s.Levels.current, Work: s.out.take()}
 	}
+	var plan *Plan
 	if now >= s.nextReview {
 		s.nextReview = now + reviewEvery
 		plan = s.review(now)
@@ -246,6 +249,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 					s.takeStep(now, step)
 				}
 				s.preparations.review(now)
+				s.enlargements.review(now)
 				s.merger.review(now)
 			},
 		}
@@ -257,6 +261,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
+	s.enlargements.consider(t)
 	s.streams.consider(t)
 	s.indexes.consider(t)
 }

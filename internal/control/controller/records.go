@@ -83,7 +83,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	for _, t := range tables {
 		s.catchUp.adopt(t)
 	}
-	rest := &Plan{ // which no map depends on
+	rest := Plan{ // which no map depends on
 		make: func() {
 			for _, t := range tables {
 				for p := range t.all() {

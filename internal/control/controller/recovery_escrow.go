@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const escrowParts = int(wire.Deposit_CALLS) + 1
@@ -42,6 +43,7 @@ type Escrow struct {
 	past      clusterPast
 	strangers strangers
 	shown     map[uint64][escrowParts]*opened // by origin: the latest that nodes hold, until it has caught up
+	missedAny bool                            // of those that nodes have shown meanwhile
 	explained string                          // why it hasn't, as last logged
 
 	founding uint64
@@ -60,6 +62,8 @@ type holding struct {
 	versions        [escrowParts]uint64
 	illegible       bool // it has shown something that control can't decrypt
 	foreign         bool // or another escrow's deposits
+	proven          bool // to be the latest that it has ever synced
+	provable        bool // its run has said which incarnation it is of
 	sending, failed bool
 }
 
@@ -167,31 +171,35 @@ func (e *Escrow) send(now time.Duration) {
 			e.unaware++
 		}
 		keeps := slices.ContainsFunc(keepers, func(k *wire.Identity) bool { return k.Address == address })
-		var due []*wire.Deposit
+		due := &wire.Deposits{ToStore: n.identity().Store}
+		if keeps && h.provable && !h.proven && e.levels.allows(level.ProvenKeepers) {
+			due.RenewedIn = n.identity().Boot
+		}
 		for _, d := range e.deposits {
-			if h.versions[d.Part] < d.Version && (keeps || d.Part == wire.Deposit_NODES) {
-				due = append(due, d)
+			if due.RenewedIn != 0 || h.versions[d.Part] < d.Version && (keeps || d.Part == wire.Deposit_NODES) {
+				due.Parts = append(due.Parts, d)
 			}
 		}
-		if len(due) > 0 && !h.sending {
+		if len(due.Parts) > 0 && !h.sending {
 			e.deliver(n, h, due)
 		}
 	}
 }
 
 // deliver leaves a failure to the next review.
-func (e *Escrow) deliver(n *node, h *holding, due []*wire.Deposit) {
+func (e *Escrow) deliver(n *node, h *holding, due *wire.Deposits) {
 	h.sending = true
-	op := &wire.AdminOp{Kind: &wire.AdminOp_KeepDeposits{KeepDeposits: &wire.Deposits{Parts: due, ToStore: n.identity().Store}}}
+	op := &wire.AdminOp{Kind: &wire.AdminOp_KeepDeposits{KeepDeposits: due}}
 	e.out.send(n.identity().Address, op, func(_ time.Duration, result *wire.AdminResult) {
 		h.sending, h.failed = false, !succeeded(result)
 		if h.failed {
 			n.behind = n.behind || result != nil // it may hold a later version
 			return
 		}
-		for _, d := range due {
+		for _, d := range due.Parts {
 			h.versions[d.Part] = d.Version
 		}
+		h.proven = h.proven || due.RenewedIn != 0
 		e.unsent, e.outdated = true, e.outdated || len(e.record.Keepers.Former) > 0
 		e.advanced()
 	})

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // opened is a deposit that control has decrypted, and so knows to be its own.
@@ -47,7 +48,7 @@ func (e *Escrow) hear(now time.Duration, n *node, report *wire.NodeReport) {
 	} else if showsPast(report) {
 		e.setPast(unprovenPast)
 	}
-	h := &holding{illegible: !legible, foreign: e.isForeign(parts)}
+	h := &holding{illegible: !legible, foreign: e.isForeign(parts), proven: report.ProvesDeposits(), provable: report.FirstBoot != 0}
 	e.held[n], e.unsent = h, true
 	for _, o := range parts {
 		if o == nil {
@@ -66,6 +67,7 @@ func (e *Escrow) collect(now time.Duration, o *opened) {
 	if e.shown == nil {
 		e.shown = map[uint64][escrowParts]*opened{}
 	}
+	e.missedAny = e.missedAny || e.missed(o) || o.origin != e.record.Origin
 	parts := e.shown[o.origin]
 	if latest := parts[o.part]; latest != nil && o.version <= latest.version {
 		return
@@ -155,6 +157,32 @@ func (e *Escrow) lacksKey() bool {
 	return illegible > 1
 }
 
+// provesComplete reports whether the catalog can lack no table, though nodes are unheard. It is asked just before the catch-up, which makes every keeper current.
+//
+// No node hears of a table before a writeQuorum of keepers. So if the catalog lacked none when it was last caught up, and a readQuorum shows
+// it nothing new, it lacks none now. But those keepers must prove their disks: they may have gone back with the catalog, and would then show just the same.
+// Half of all nodes must show nothing new either, since an operator may have given up keepers that have now returned.
+func (e *Escrow) provesComplete() bool {
+	wasComplete := e.record.CompleteFounding != 0 && e.record.CompleteFounding == e.record.CaughtUpFounding
+	if !wasComplete || e.missedAny || !e.roll.half || len(e.record.Keepers.Present) == 0 {
+		return false
+	}
+	for _, keepers := range [][]*wire.Identity{e.record.Keepers.Present, e.record.Keepers.Former} {
+		proven := e.nodes.countKeepers(keepers, func(n *node) bool { return e.hasShown(n) && e.held[n].proven })
+		if len(keepers) > 0 && proven.yes < readQuorum(len(keepers)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *Escrow) noteComplete() {
+	if e.record.CompleteFounding != e.founding && e.levels.allows(level.ProvenKeepers) {
+		e.record.CompleteFounding = e.founding
+		e.save()
+	}
+}
+
 // catchUp takes what the catalog has missed.
 func (e *Escrow) catchUp(now time.Duration) {
 	newest := e.shown[e.record.Origin]
@@ -227,13 +255,18 @@ func (e *Escrow) Trust() { e.trusted = true }
 
 // callRoll follows whatever nodes have said of themselves.
 func (e *Escrow) callRoll(now time.Duration) {
+	e.roll.needless = e.caughtUp && e.record.CompleteFounding != 0 && e.record.CompleteFounding == e.founding
 	e.roll.count(now, e.caughtUp)
 	if !e.caughtUp && e.heardEnough(now) {
 		if len(e.record.Keepers.Present) == 0 { // no escrow shows that it has missed nothing
 			e.record.MissedFounding = e.founding
 		}
+		e.roll.needless = e.provesComplete()
 		e.catchUp(now)
 		e.roll.count(now, true) // the escrow may have named more nodes
+	}
+	if e.roll.over || e.roll.needless {
+		e.noteComplete()
 	}
 }
 

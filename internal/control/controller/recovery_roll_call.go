@@ -14,9 +14,11 @@ import (
 // A rollCall follows each founding of the catalog, which may have been on an old copy that lacks tables and nodes.
 // A table serves only once a majority of each partition's nodes hold it. So when all nodes but one have
 // said which tables they hold, no table has been missed, and a name that the catalog doesn't know is free.
+// The escrow can often show the same while more are down: see [Escrow.provesComplete].
 type rollCall struct {
 	founding  uint64
 	sure      bool     // allButOne, of all the nodes that the escrow names
+	needless  bool     // for names: the escrow has proved that no table has been missed. Moves may have been
 	half      bool     // half are accounted for, and at least two
 	allButOne bool     // all but one are accounted for, and at least a partition's majority: a catalog that knows no node may just not have heard from one yet
 	over      bool     // it is sure, and every node has had time to report. Those that join from then on are not waited for
@@ -85,10 +87,12 @@ func (r *rollCall) count(now time.Duration, nodesKnown bool) {
 	r.over = r.sure && now >= silence // the first to report may be new nodes, which know of no others
 }
 
+func (r *rollCall) knowsAllTables() bool { return r.sure || r.needless }
+
 // waitingFor says why the catalog may lack tables, or returns "".
 func (r *rollCall) waitingFor() string {
 	switch {
-	case r.sure:
+	case r.knowsAllTables():
 		return ""
 	case len(r.absent) < 2:
 		return "the nodes have yet to say which tables they hold"

@@ -230,3 +230,96 @@ func TestNoNameIsFreeBesideAbsentNodesThoughTheKeepersHaveGoneBackWithTheCatalog
 	w.run(2 * silence)
 	w.wantSameTable(was)
 }
+
+// newProvingWorld has nodes that say which incarnation they are of.
+func newProvingWorld(t *testing.T, nodes int) *world {
+	w := newWorld(t, nodes)
+	for _, h := range w.hosts {
+		h.firstBoot, h.full = h.id.Boot, true
+	}
+	w.run(2 * silence)
+	return w
+}
+
+// restart begins the host's next run. One that has lost its mark begins an incarnation, and may be on any copy of its disk.
+func (h *host) restart(w *world, marked bool) {
+	h.id, h.full = h.id.CloneVT(), true
+	if h.id.Boot++; !marked {
+		h.id.Boot = w.cfg.Rand.Uint64()
+		h.firstBoot = h.id.Boot
+	}
+}
+
+func (w *world) keepers() (hosts []*host) {
+	for _, k := range w.Escrow.record.Keepers.Present {
+		hosts = append(hosts, w.host(k.Address))
+	}
+	return hosts
+}
+
+// K23. Control's machines reboot, again and again, while three keepers and another node are down.
+func TestAQuorumOfKeepersThatProveTheirDisksEndsTheRollCall(t *testing.T) {
+	w := newProvingWorld(t, 12)
+	keepers := w.keepers()
+	keepers[3].restart(w, true)
+	keepers[4].restart(w, false) // it has proved nothing until it is sent the escrow again
+	w.run(time.Second)
+	setDown(true, keepers[0], keepers[1], keepers[2], w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return !slices.Contains(keepers, h) })])
+	for _, name := range []string{"first", "second"} {
+		w.goBack(w.catalog)
+		w.run(silence + time.Second)
+		w.activeTable(name, 1)
+		w.failOver()
+		w.run(silence + time.Second)
+		w.activeTable(name+"-after-an-election", 1)
+		wantCode(t, "listing", w.CheckComplete(w.ListTables(w.clock, &wire.ListTablesRequest{})), codes.OK)
+	}
+}
+
+func TestKeepersEndNoRollCallUnlessTheyProveThatNothingWasMissed(t *testing.T) {
+	// hide makes a table, and takes its nodes away.
+	hide := func(w *world) *wire.Table {
+		was := w.activeTable("players", 1)
+		setDown(true, w.holders(w.groups[0])...)
+		return was
+	}
+	// goBackWithKeepers also puts every node that is up on a copy from before the table.
+	goBackWithKeepers := func(w *world) (was *wire.Table) {
+		copies := map[*host]*wire.Deposits{}
+		for _, h := range w.hosts {
+			copies[h] = h.deposits.CloneVT()
+		}
+		w.losing(func() {
+			was = hide(w)
+			for _, h := range w.hosts {
+				if !h.down {
+					h.deposits = copies[h]
+					h.restart(w, false)
+				}
+			}
+		})
+		return was
+	}
+	for name, story := range map[string]func(*world) *wire.Table{
+		"the catalog has missed a table": func(w *world) (was *wire.Table) {
+			w.losing(func() { was = hide(w) })
+			return was
+		},
+		"the keepers have gone back with it": goBackWithKeepers,
+		"they prove their disks at the next founding": func(w *world) *wire.Table {
+			was := goBackWithKeepers(w)
+			w.losing(func() {})
+			return was
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newProvingWorld(t, 12)
+			was := story(w)
+			wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.OK)
+			w.wantNoWordOn("players")
+			setDown(false, w.hosts...)
+			w.run(2 * silence)
+			w.wantSameTable(was)
+		})
+	}
+}

@@ -136,7 +136,7 @@ func (ps *preparations) evenOut(now time.Duration, t *table, holders []*partitio
 		ids[i] = p.id()
 	}
 	beginsIn := time.Duration(t.Table.Preparation.BeginsMs()-ps.date()) * time.Millisecond
-	steps, even := ps.placement.Spread(ids, now, now+min(beginsIn, 2*respreadEvery))
+	steps, even := ps.placement.Spread(ids, now, now+min(beginsIn, 2*respreadEvery), "its keys have been announced")
 	for _, step := range steps {
 		ps.take(now, step)
 	}

@@ -53,6 +53,7 @@ type host struct {
 	membership  *wire.Membership
 	revoked     *wire.Revocations
 	deposits    *wire.Deposits
+	firstBoot   uint64 // zero unless a test models its incarnations
 }
 
 type group struct {
@@ -189,7 +190,7 @@ func (w *world) report() {
 			}
 			if h.full {
 				report.Nodes, report.LastDropped, report.Revocations = h.nodes, h.lastDropped, h.revoked
-				report.Deposits = h.deposits
+				report.Deposits, report.FirstBoot = h.deposits, h.firstBoot
 			}
 			report.Membership = h.membership
 			if admitted, err := w.Escrow.Admit(w.clock, report); !admitted {

@@ -1,19 +1,34 @@
 package placement
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-const spreadReason = "its keys have been announced"
+// Crowded reports whether some node leads or holds more than twice its share of the partitions, among the nodes of their cells.
+func (c *Cluster) Crowded(ids []ID) bool {
+	s, homes, nodes := newSpread(c, ids), map[int]bool{}, 0
+	for _, id := range ids {
+		homes[c.partitions[id].cell()] = true
+	}
+	for _, n := range c.nodes {
+		if n.condition == Up && homes[n.cell] {
+			nodes++
+		}
+	}
+	share := func(count int) int { return (count + nodes - 1) / nodes }
+	return nodes > 0 && slices.ContainsFunc(c.nodes, func(n *node) bool {
+		return s.led[n] > 2*share(len(ids)) || s.held[n] > 2*share(Replicas*len(ids))
+	})
+}
 
 // Spread plans the next steps that even some partitions out over the nodes, whatever else those hold, since a load is expected
 // that they don't have yet. It reports whether they are as even as they can be. Balancing leaves them alone until keepUntil.
 //
 // Each step narrows the gap between two nodes' counts, so it comes to rest.
-func (c *Cluster) Spread(ids []ID, now, keepUntil time.Duration) (steps []Step, even bool) {
-	s := &spread{plan: plan{Cluster: c, now: now}, held: map[*node]int{}, led: map[*node]int{}}
-	for _, id := range ids {
-		s.add(c.partitions[id], +1)
-	}
-	even = true
+func (c *Cluster) Spread(ids []ID, now, keepUntil time.Duration, reason string) (steps []Step, even bool) {
+	s := newSpread(c, ids)
+	s.now, s.reason, even = now, reason, true
 	for _, id := range ids {
 		p := c.partitions[id]
 		p.restUntil = max(p.restUntil, keepUntil)
@@ -31,6 +46,15 @@ func (c *Cluster) Spread(ids []ID, now, keepUntil time.Duration) (steps []Step, 
 type spread struct {
 	plan
 	held, led map[*node]int // of its partitions, but for the one that is being looked at
+	reason    string
+}
+
+func newSpread(c *Cluster, ids []ID) *spread {
+	s := &spread{plan: plan{Cluster: c}, held: map[*node]int{}, led: map[*node]int{}}
+	for _, id := range ids {
+		s.add(c.partitions[id], +1)
+	}
+	return s
 }
 
 func (s *spread) add(p *partition, sign int) {
@@ -51,7 +75,7 @@ func (s *spread) transfer(p *partition) bool {
 	if to == p.leader {
 		return false
 	}
-	s.take(Transfer, p, p.leader, to, spreadReason)
+	s.take(Transfer, p, p.leader, to, s.reason)
 	return true
 }
 
@@ -66,7 +90,7 @@ func (s *spread) move(p *partition) bool {
 			continue
 		}
 		if to.hasRoom(p, heaviestMove) && p.leader.hasRoom(p, heaviestMove) && s.moves < maxMoves/2 {
-			s.take(Move, p, from, to, spreadReason)
+			s.take(Move, p, from, to, s.reason)
 		}
 		return true
 	}

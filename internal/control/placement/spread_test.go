@@ -19,7 +19,7 @@ func TestAnnouncedPartitionsAreSpreadOverTheNodesAndStayThere(t *testing.T) {
 	}
 	for even := false; !even; w.now += time.Second {
 		var steps []Step
-		steps, even = w.Spread(ids, w.now, time.Hour)
+		steps, even = w.Spread(ids, w.now, time.Hour, "its keys have been announced")
 		for _, s := range steps {
 			w.carryOut(s)
 		}

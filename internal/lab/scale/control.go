@@ -13,6 +13,7 @@ import (
 
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/control/client"
+	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
@@ -30,7 +31,7 @@ const (
 type ControlConfig struct {
 	Shape `embed:""`
 
-	Trials   []string      `help:"What to put control through, in order: ${enum}." enum:"calm,consoles,starts,failover,outage" default:"calm,consoles,starts,failover,outage"`
+	Trials   []string      `help:"What to put control through, in order: ${enum}." enum:"calm,consoles,starts,enlarge,failover,outage" default:"calm,consoles,starts,enlarge,failover,outage"`
 	Consoles int           `help:"How many consoles are open in that trial." default:"50"`
 	Each     time.Duration `help:"How long the calm and the consoles are measured." default:"10s"`
 	Profiles string        `help:"Write a profile of each control process's CPU here, for so long from the start of each trial." type:"existingdir" placeholder:"DIR"`
@@ -46,7 +47,7 @@ type controlTrials struct {
 func RunControl(ctx context.Context, cfg ControlConfig, out io.Writer) error {
 	return cfg.with(ctx, out, cluster.Control, func(ctx context.Context, r *rig) error {
 		t := controlTrials{r, cfg}
-		trials := map[string]func(context.Context) (string, error){"calm": t.calm, "consoles": t.consoles, "starts": t.starts, "failover": t.failover, "outage": t.outage}
+		trials := map[string]func(context.Context) (string, error){"calm": t.calm, "consoles": t.consoles, "starts": t.starts, "enlarge": t.enlarge, "failover": t.failover, "outage": t.outage}
 		routers, err := t.dialRouters(ctx, r.Nodes/nodesForRouter)
 		if err != nil {
 			return err
@@ -248,6 +249,27 @@ func (t controlTrials) starts(ctx context.Context) (string, error) {
 	})
 	return fmt.Sprintf("%d of %d routers got every map, p50 %.1f s, last %.1f s; the real one was ready in %.1f s; control took %.1f cores, and %d MiB more than %d",
 		len(took.all), len(routers), quantileMs(took.all, 0.5)/1000, quantileMs(took.all, 1)/1000, realTook.Seconds(), c.cores, c.grown, c.had), errors.Join(err, realErr)
+}
+
+// enlarge raises the budget of a table of one partition, and waits until no node has twice its share of a cell's.
+func (t controlTrials) enlarge(ctx context.Context) (string, error) {
+	const partitions, unitsEach = 160, 125
+	table, _ := t.tableOf(0)
+	table.Name, table.Tags, table.Billing = "enlarged", nil, &wire.Billing{ReadUnits: 1, WriteUnits: 1}
+	table, err := t.control.CreateTable(ctx, table)
+	if err != nil {
+		return "", err
+	}
+	began := time.Now()
+	_, err = t.control.UpdateTable(ctx, &wire.TableUpdate{Name: table.Name, Billing: &wire.Billing{ReadUnits: partitions * unitsEach, WriteUnits: partitions * unitsEach}})
+	for nodes := min(t.Nodes, placement.CellSize); ; wait.For(ctx, 250*time.Millisecond) {
+		all, led, held := t.world.crowding(table.Id)
+		if spread := all >= partitions && led*nodes <= 2*all && held*nodes <= 2*placement.Replicas*all; spread || err != nil || time.Since(began) > giveUpAfter {
+			counts := t.world.counts.take()
+			return fmt.Sprintf("after %.1f s, no node leads over %d of its %d partitions, or holds over %d; %d moves, and %d directories of %d KB in all",
+				time.Since(began).Seconds(), led, all, held, counts["Move"], counts["SetDirectory"], counts["SetDirectory bytes"]/1000), err
+		}
+	}
 }
 
 // recovery times control's return from a fault.

@@ -60,7 +60,7 @@ func (n *node) thaw(ctx context.Context) error {
 func (n *node) leads(p *partition) bool { return n.world.leaderOf(p) == n }
 
 func (n *node) status(p *partition) *wire.PartitionStatus {
-	s := &wire.PartitionStatus{Route: p.route, Leading: n.leads(p), SettingsVersion: p.settings, Bytes: partitionBytes, Items: partitionBytes / 1000}
+	s := &wire.PartitionStatus{Route: p.route, Leading: n.leads(p), SettingsVersion: p.settings, Bytes: p.bytes, Items: p.bytes / 1000}
 	if s.Leading {
 		s.Healthy = !slices.ContainsFunc(p.route.Desc.Members, n.world.isFrozen)
 		s.Load = p.load * (0.95 + rand.Float32()/10)
@@ -127,6 +127,9 @@ func (n *node) doAsLeader(p *partition, op *wire.AdminOp) {
 	switch k := op.Kind.(type) {
 	case *wire.AdminOp_Configure:
 		p.settings = max(p.settings, k.Configure.Version)
+		if !p.moving {
+			n.world.splitForBudget(p, k.Configure)
+		}
 	case *wire.AdminOp_Move:
 		n.world.move(p, k.Move)
 	case *wire.AdminOp_TransferToStore:
@@ -142,7 +145,7 @@ func (n *node) create(c *wire.CreateReplica) *partition {
 		meta := new(wire.Table)
 		_ = meta.UnmarshalVT(c.Settings.Description) // without it the partition reports no load
 		rate, _ := strconv.ParseFloat(meta.Tags[rateTag], 64)
-		p = &partition{route: &wire.Route{Desc: c.Desc, Leader: 1, Term: 2}, settings: c.Settings.Version, load: float32(rate * float64(c.Desc.Last-c.Desc.First) / (1 << 64))}
+		p = &partition{route: &wire.Route{Desc: c.Desc, Leader: 1, Term: 2}, settings: c.Settings.Version, bytes: partitionBytes, load: float32(rate * float64(c.Desc.Last-c.Desc.First) / (1 << 64))}
 		n.world.add(p)
 	}
 	n.held[p], n.directories[c.Desc.Table] = true, max(n.directories[c.Desc.Table], c.Directory.GetVersion())
@@ -183,6 +186,7 @@ func (n *node) report(full bool, tick int, list *wire.NodeList) *wire.NodeReport
 	if full {
 		r.Directories, r.SettingsVersions, r.Nodes, r.Revocations, r.Deposits = maps.Clone(n.directories), map[uint64]uint64{}, list.Addresses, n.revoked, n.deposits
 	}
+	r.FirstBoot = n.id.Boot
 	all := full || n.healthChanges != n.world.healthChanges
 	for p := range n.held {
 		if full {

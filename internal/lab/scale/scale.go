@@ -1,7 +1,7 @@
 // Package scale measures one real role at production's size on one machine, among stand-ins that speak the real protocols.
 //
 // Stand-in nodes report to control, obey its orders and answer routers. They share one true map, so they need no Raft.
-// They store nothing, admit everything and never split. Stand-in routers watch, report and load maps.
+// They store nothing, admit everything and split only for a budget. Stand-in routers watch, report and load maps.
 // All stand-ins, and the load, run in the caller's process. docs/scale.md has the results.
 package scale
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
@@ -19,8 +20,8 @@ import (
 const (
 	// partitionBytes makes production's 108,000 partitions hold 45 TB.
 	partitionBytes = 417 << 20
-	// moveTime copies that at 28 MB a second.
-	moveTime = 15 * time.Second
+	// A move takes leastMoveTime, and then copies moveRate bytes a second.
+	leastMoveTime, moveRate = 500 * time.Millisecond, 28e6
 	// electionTime is how long a frozen node's partitions have no leader.
 	electionTime = 400 * time.Millisecond
 	zones        = 3
@@ -45,6 +46,7 @@ type world struct {
 type partition struct {
 	route    *wire.Route // never changed in place
 	settings uint64
+	bytes    int64
 	load     float32
 	moving   bool
 }
@@ -148,7 +150,7 @@ func (w *world) move(p *partition, m *wire.MoveReplica) {
 	desc.Members, desc.NextReplica, desc.Generation = append(desc.Members, learner), desc.NextReplica+1, desc.Generation+1
 	p.moving, to.held[p], to.directories[desc.Table] = true, true, max(to.directories[desc.Table], w.leaderOf(p).directories[desc.Table])
 	w.setRoute(p, desc, p.route.Leader)
-	time.AfterFunc(moveTime, func() {
+	time.AfterFunc(leastMoveTime+time.Duration(float64(p.bytes)/moveRate*1e9), func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		desc, leader := desc.CloneVT(), p.route.Leader
@@ -164,6 +166,41 @@ func (w *world) move(p *partition, m *wire.MoveReplica) {
 		}
 		w.setRoute(p, desc, leader)
 	})
+}
+
+// splitForBudget splits a partition as its leader would, in as many rounds as that takes.
+func (w *world) splitForBudget(p *partition, settings *wire.Settings) {
+	parent, pieces := *p, split.ForCapacity(p.route.Desc, settings, 0).Pieces
+	for i, piece := range pieces {
+		desc := parent.route.Desc.CloneVT()
+		if desc.First, desc.Last, desc.Generation = piece.First, piece.Last, desc.Generation+1; i > 0 {
+			desc.Id, p = rand.Uint64()|1, new(partition)
+		}
+		*p = partition{route: &wire.Route{Desc: desc, Leader: parent.route.Leader, Term: parent.route.Term}, settings: parent.settings, bytes: parent.bytes / int64(len(pieces))}
+		if w.leaderOf(p).changed[p] = true; i > 0 {
+			w.add(p)
+		}
+		for _, m := range desc.Members {
+			w.byAddress[m.Address].held[p] = true
+		}
+		w.splitForBudget(p, settings)
+	}
+}
+
+// crowding returns the most of a table's partitions that one node leads, and that one holds.
+func (w *world) crowding(table uint64) (partitions, mostLed, mostHeld int) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	led, held := map[*node]int{}, map[string]int{}
+	for _, p := range w.tables[table] {
+		led[w.leaderOf(p)]++
+		mostLed = max(mostLed, led[w.leaderOf(p)])
+		for _, m := range p.route.Desc.Members {
+			held[m.Address]++
+			mostHeld = max(mostHeld, held[m.Address])
+		}
+	}
+	return len(w.tables[table]), mostLed, mostHeld
 }
 
 // freeze freezes those nodes, and thaws the others. It returns once their partitions have new leaders.

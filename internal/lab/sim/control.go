@@ -288,7 +288,7 @@ func (p *process) report(full bool) {
 	report.PaceNs, report.Slow = int64(liveness.Pace(p.tracker.Lateness())), p.tracker.Slow()
 	report.Membership = p.machine.membership
 	if full {
-		report.Nodes, report.Deposits = p.machine.allNodes, p.machine.disk.deposits
+		report.Nodes, report.Deposits, report.FirstBoot = p.machine.allNodes, p.machine.disk.deposits, p.incarnation.First
 	}
 	report.QueueingNs = int64(p.congestion.Queueing(p.now()))
 	left := len(p.workers)

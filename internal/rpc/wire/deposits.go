@@ -1,6 +1,9 @@
 package wire
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Unfounded is why control gives routers no keys before its cluster exists. They pass it on to anyone who asks.
 const Unfounded = `the cluster has not been founded. If it is new, run "heatsink found". If it isn't, start its other nodes, and control rebuilds its catalog from them`
@@ -19,5 +22,12 @@ func (d *Deposits) With(more *Deposits) (_ *Deposits, ok bool) {
 			all[i] = next
 		}
 	}
-	return &Deposits{Parts: all}, true
+	return &Deposits{Parts: all, RenewedIn: cmp.Or(more.RenewedIn, d.GetRenewedIn())}, true
+}
+
+// ProvesDeposits reports whether a full report's deposits are known to be the latest that its node has ever synced.
+// The runs of an incarnation have consecutive boot IDs (package incarnation).
+func (r *NodeReport) ProvesDeposits() bool {
+	renewed := r.Deposits.GetRenewedIn()
+	return r.FirstBoot != 0 && renewed != 0 && renewed-r.FirstBoot <= r.Node.Boot-r.FirstBoot
 }

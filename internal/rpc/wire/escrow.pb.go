@@ -32,7 +32,8 @@ type EscrowRecord struct {
 	FirstVersion     uint64                 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`               // that has been issued since the catalog caught up
 	Parts            []*EscrowPart          `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`                                                  // by Deposit.Part
 	Keepers          *Keepers               `protobuf:"bytes,5,opt,name=keepers,proto3" json:"keepers,omitempty"`
-	Origin           uint64                 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"` // the escrow's very first version. It tells apart two clusters that have the same secrets
+	Origin           uint64                 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`                                               // the escrow's very first version. It tells apart two clusters that have the same secrets
+	CompleteFounding uint64                 `protobuf:"varint,120,opt,name=complete_founding,json=completeFounding,proto3" json:"complete_founding,omitempty"` // the latest since which the catalog has been sure that it lacks no table
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -105,6 +106,13 @@ func (x *EscrowRecord) GetKeepers() *Keepers {
 func (x *EscrowRecord) GetOrigin() uint64 {
 	if x != nil {
 		return x.Origin
+	}
+	return 0
+}
+
+func (x *EscrowRecord) GetCompleteFounding() uint64 {
+	if x != nil {
+		return x.CompleteFounding
 	}
 	return 0
 }
@@ -508,14 +516,15 @@ var File_escrow_proto protoreflect.FileDescriptor
 const file_escrow_proto_rawDesc = "" +
 	"\n" +
 	"\fescrow.proto\x12\vheatsink.v1\x1a\x10backup_set.proto\x1a\rcatalog.proto\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\x8d\x02\n" +
+	"node.proto\x1a\x0fpartition.proto\"\xba\x02\n" +
 	"\fEscrowRecord\x12,\n" +
 	"\x12caught_up_founding\x18\x01 \x01(\x04R\x10caughtUpFounding\x12'\n" +
 	"\x0fmissed_founding\x18\x02 \x01(\x04R\x0emissedFounding\x12#\n" +
 	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12-\n" +
 	"\x05parts\x18\x04 \x03(\v2\x17.heatsink.v1.EscrowPartR\x05parts\x12.\n" +
 	"\akeepers\x18\x05 \x01(\v2\x14.heatsink.v1.KeepersR\akeepers\x12\x16\n" +
-	"\x06origin\x18\x06 \x01(\x04R\x06originJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\\\n" +
+	"\x06origin\x18\x06 \x01(\x04R\x06origin\x12+\n" +
+	"\x11complete_founding\x18x \x01(\x04R\x10completeFoundingJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\\\n" +
 	"\n" +
 	"EscrowPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +

@@ -30,6 +30,7 @@ func (m *EscrowRecord) CloneVT() *EscrowRecord {
 	r.FirstVersion = m.FirstVersion
 	r.Keepers = m.Keepers.CloneVT()
 	r.Origin = m.Origin
+	r.CompleteFounding = m.CompleteFounding
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*EscrowPart, len(rhs))
 		for k, v := range rhs {
@@ -274,6 +275,9 @@ func (this *EscrowRecord) EqualVT(that *EscrowRecord) bool {
 		return false
 	}
 	if this.Origin != that.Origin {
+		return false
+	}
+	if this.CompleteFounding != that.CompleteFounding {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -607,6 +611,13 @@ func (m *EscrowRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompleteFounding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteFounding))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Origin != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
@@ -1099,6 +1110,9 @@ func (m *EscrowRecord) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
+	if m.CompleteFounding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompleteFounding))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1438,6 +1452,25 @@ func (m *EscrowRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Origin |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteFounding", wireType)
+			}
+			m.CompleteFounding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteFounding |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3320,6 +3320,7 @@ type NodeReport struct {
 	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
 	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
 	Deposits          *Deposits              `protobuf:"bytes,41,opt,name=deposits,proto3" json:"deposits,omitempty"`                                                                                                                       // likewise
+	FirstBoot         uint64                 `protobuf:"fixed64,120,opt,name=first_boot,json=firstBoot,proto3" json:"first_boot,omitempty"`                                                                                                 // likewise: of its incarnation
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	OrphanedLocks     []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                               // some of the tables that have a lock whose outcome is lost
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
@@ -3461,6 +3462,13 @@ func (x *NodeReport) GetDeposits() *Deposits {
 		return x.Deposits
 	}
 	return nil
+}
+
+func (x *NodeReport) GetFirstBoot() uint64 {
+	if x != nil {
+		return x.FirstBoot
+	}
+	return 0
 }
 
 func (x *NodeReport) GetNodes() []string {
@@ -3966,9 +3974,12 @@ func (x *Deposit) GetOrigin() uint64 {
 }
 
 type Deposits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         []*Deposit             `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
-	ToStore       uint64                 `protobuf:"fixed64,2,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // in an order
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Parts   []*Deposit             `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	ToStore uint64                 `protobuf:"fixed64,2,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // in an order
+	// The run of the node to which control last sent every part, each at its latest version. A node whose incarnation
+	// includes that run has forgotten no deposit since, so its disk is no old copy as far as the escrow goes.
+	RenewedIn     uint64 `protobuf:"fixed64,120,opt,name=renewed_in,json=renewedIn,proto3" json:"renewed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4013,6 +4024,13 @@ func (x *Deposits) GetParts() []*Deposit {
 func (x *Deposits) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
+	}
+	return 0
+}
+
+func (x *Deposits) GetRenewedIn() uint64 {
+	if x != nil {
+		return x.RenewedIn
 	}
 	return 0
 }
@@ -4328,8 +4346,7 @@ const file_node_proto_rawDesc = "" +
 	"uncompared\x18\x82\x06 \x01(\bR\n" +
 	"uncompared\x12\x1b\n" +
 	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputed\x12$\n" +
-	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xfd\n" +
-	"\n" +
+	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\x9c\v\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -4350,7 +4367,9 @@ const file_node_proto_rawDesc = "" +
 	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
 	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
 	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x121\n" +
-	"\bdeposits\x18) \x01(\v2\x15.heatsink.v1.DepositsR\bdeposits\x12\x14\n" +
+	"\bdeposits\x18) \x01(\v2\x15.heatsink.v1.DepositsR\bdeposits\x12\x1d\n" +
+	"\n" +
+	"first_boot\x18x \x01(\x06R\tfirstBoot\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12%\n" +
 	"\x0eorphaned_locks\x183 \x03(\x06R\rorphanedLocks\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
@@ -4421,10 +4440,12 @@ const file_node_proto_rawDesc = "" +
 	"\x04Part\x12\t\n" +
 	"\x05NODES\x10\x00\x12\b\n" +
 	"\x04KEYS\x10\x01\x12\t\n" +
-	"\x05CALLS\x10\x02\"Q\n" +
+	"\x05CALLS\x10\x02\"p\n" +
 	"\bDeposits\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.heatsink.v1.DepositR\x05parts\x12\x19\n" +
-	"\bto_store\x18\x02 \x01(\x06R\atoStore2F\n" +
+	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x1d\n" +
+	"\n" +
+	"renewed_in\x18x \x01(\x06R\trenewedIn2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 

@@ -1150,6 +1150,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Full = m.Full
 	r.Revocations = m.Revocations.CloneVT()
 	r.Deposits = m.Deposits.CloneVT()
+	r.FirstBoot = m.FirstBoot
 	r.Stopping = m.Stopping
 	r.DiskFull = m.DiskFull
 	r.CrowdedBySetAside = m.CrowdedBySetAside
@@ -1373,6 +1374,7 @@ func (m *Deposits) CloneVT() *Deposits {
 	}
 	r := new(Deposits)
 	r.ToStore = m.ToStore
+	r.RenewedIn = m.RenewedIn
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Deposit, len(rhs))
 		for k, v := range rhs {
@@ -3677,6 +3679,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 			return false
 		}
 	}
+	if this.FirstBoot != that.FirstBoot {
+		return false
+	}
 	if !this.Levels.EqualVT(that.Levels) {
 		return false
 	}
@@ -3922,6 +3927,9 @@ func (this *Deposits) EqualVT(that *Deposits) bool {
 		}
 	}
 	if this.ToStore != that.ToStore {
+		return false
+	}
+	if this.RenewedIn != that.RenewedIn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7212,6 +7220,14 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.FirstBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstBoot))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
+	}
 	if len(m.LastDropped) > 0 {
 		for iNdEx := len(m.LastDropped) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -7888,6 +7904,14 @@ func (m *Deposits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RenewedIn != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RenewedIn))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.ToStore != 0 {
 		i -= 8
@@ -9373,6 +9397,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if len(m.LastDropped) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LastDropped)*8)) + len(m.LastDropped)*8
 	}
+	if m.FirstBoot != 0 {
+		n += 10
+	}
 	if m.Levels != nil {
 		l = m.Levels.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -9545,6 +9572,9 @@ func (m *Deposits) SizeVT() (n int) {
 	}
 	if m.ToStore != 0 {
 		n += 9
+	}
+	if m.RenewedIn != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17366,6 +17396,16 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastDropped", wireType)
 			}
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBoot", wireType)
+			}
+			m.FirstBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
@@ -18521,6 +18561,16 @@ func (m *Deposits) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ToStore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedIn", wireType)
+			}
+			m.RenewedIn = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenewedIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

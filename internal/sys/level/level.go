@@ -42,6 +42,8 @@ const (
 
 	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
 
+	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
+
 	latest Level = 5
 )
 
@@ -75,6 +77,9 @@ var introduced = map[Level][]string{
 
 		// Streams.
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
+
+		// The escrow. A report's field needs no gate, since nothing of it is stored.
+		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
