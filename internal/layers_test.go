@@ -33,7 +33,7 @@ var mayImport = map[string][]string{
 // pure lists the packages that only decide, in layers. Each may import its own layer and those before it.
 // The simulation replays exactly only for as long as they start no goroutine and read no clock.
 var pure = [][]string{
-	{"sys/invariant", "sys/level", "data/keyspace", "data/item", "data/index", "data/expr", "node/store", "node/store/cached", "rpc/wire", "rpc/latecopy", "rpc/history"},
+	{"sys/invariant", "sys/delta", "sys/level", "data/keyspace", "data/item", "data/index", "data/expr", "node/store", "node/store/cached", "rpc/wire", "rpc/latecopy", "rpc/history"},
 	{"fairness/queue", "rpc/liveness", "rpc/outbox", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "fairness/traffic", "control/placement"},
 	{"node/lineage", "node/merge", "node/replica", "node/incarnation", "node/peers", "node/background", "node/partition", "node/feed"},
 	{"node/shard", "node/intake", "router/routing", "router/stream", "control/controller"},

@@ -23,9 +23,10 @@ spec:
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
-metadata: {name: control}
+# One budget for both, so that no router is evicted while control is down: its successor couldn't serve.
+metadata: {name: control-and-routers}
 spec:
-  selector: {matchLabels: {app: heatsink, role: control}}
+  selector: {matchLabels: {app: heatsink}, matchExpressions: [{key: role, operator: In, values: [control, router]}]}
   maxUnavailable: 1
 ---
 apiVersion: apps/v1
@@ -143,18 +144,12 @@ spec:
   selector: {app: heatsink, role: router}
   ports: [{port: 8000}]
 ---
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata: {name: router}
-spec:
-  selector: {matchLabels: {app: heatsink, role: router}}
-  maxUnavailable: 1
----
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: router}
 spec:
   replicas: 2
+  strategy: {rollingUpdate: {maxUnavailable: 0, maxSurge: 25%}} # none stops until a new one is ready, which takes control
   selector: {matchLabels: {app: heatsink, role: router}}
   template:
     metadata: {labels: {app: heatsink, role: router}}

@@ -55,6 +55,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		return nil, status.Errorf(codes.FailedPrecondition, "control can't call this node at %s: check the firewall, and --advertise", report.Node.Address)
 	case heardOnce:
 		ack.Ops = l.sender.collect(report.Node.Address)
+		l.sender.patcher.Abridge(report, ack)
 	}
 	admitted := false
 	putOff, dropped := l.takeReport(ctx, report, func(st *controller.Controller, now time.Duration) {

@@ -45,12 +45,13 @@ type lane struct {
 // Directories are not carried, but wait for their node's next report. A rebuild changes hundreds a second,
 // each on a dozen nodes. They are never answered: a node that misses the acknowledgement reports in full.
 type sender struct {
-	ctx    context.Context
-	tls    *tls.Config
-	level  *level.Gate
-	peers  *client.Client
-	others []string // the addresses of the other control processes
-	answer func([]controller.Command, []*wire.AdminResult)
+	ctx     context.Context
+	tls     *tls.Config
+	level   *level.Gate
+	peers   *client.Client
+	others  []string // the addresses of the other control processes
+	answer  func([]controller.Command, []*wire.AdminResult)
+	patcher client.Patcher
 
 	mu        sync.Mutex
 	conns     map[string]*grpc.ClientConn

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/control/client"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/liveness"
@@ -90,15 +91,16 @@ func (n *node) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
 
 // reportTo keeps control informed. Nothing else in the node ever waits for it.
 func (n *node) reportTo(control wire.ControlClient) {
-	full, failing := true, false
+	full, failing, directories := true, false, client.Directories{}
 	for {
-		ack, err := n.report(control, full)
+		ack, err := n.report(control, full, directories.Digests())
 		if n.life.Err() != nil {
 			return
 		}
 		if err != nil && !failing {
 			slog.Warn("can't report to control; serving on without it", "err", err)
 		} else if err == nil {
+			directories.Expand(ack)
 			n.acknowledged(ack, failing)
 		}
 		// What a lost report said has to be said again, but only once a small one has got through. Or a node
@@ -117,12 +119,12 @@ func (n *node) reportTo(control wire.ControlClient) {
 	}
 }
 
-func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAck, error) {
+func (n *node) report(control wire.ControlClient, full bool, directories map[uint64]uint64) (*wire.NodeReportAck, error) {
 	c := n.currentConditions()
 	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull()}
 	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
 	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
-	report.Levels = n.level.Report()
+	report.Levels, report.RememberedDirectories = n.level.Report(), directories
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
 	report.NodesDigest, report.Membership = n.allNodes.latest.Load().GetDigest(), n.allNodes.latest.Load().GetMembership()
 	if full {

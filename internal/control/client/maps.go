@@ -3,9 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/klauspost/compress/zstd"
-
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/delta"
 )
 
 // LoadMaps gives take the maps of all tables, a part at a time. None is older than this call. A table may come twice.
@@ -24,16 +23,13 @@ func LoadMaps(ctx context.Context, control wire.ControlClient, take func(*wire.M
 
 // Pack returns the maps of a part. They name the same few nodes again and again, and so shrink to about a sixth.
 func Pack(list *wire.RoutesList) []byte {
-	plain, _ := list.MarshalVT()                                                                 // generated code, which can't fail
-	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
-	return packer.EncodeAll(plain, nil)
+	plain, _ := list.MarshalVT() // generated code, which can't fail
+	return delta.Encode(nil, plain)
 }
 
 // Unpack returns what a part holds.
 func Unpack(part *wire.MapsPart) (*wire.RoutesList, error) {
-	unpacker, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)) // the option is valid
-	defer unpacker.Close()
-	plain, err := unpacker.DecodeAll(part.Maps, nil)
+	plain, err := delta.Decode(nil, part.Maps)
 	list := new(wire.RoutesList)
 	if err == nil {
 		err = list.UnmarshalVT(plain)

@@ -6,7 +6,6 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
-	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
@@ -30,13 +29,13 @@ const escrowParts = int(wire.Deposit_CALLS) + 1
 //   - Keepers change through a joint configuration, as Raft's voters do. So the former ones lead to the present ones.
 type Escrow struct {
 	record   *wire.EscrowRecord
-	deposits [escrowParts]*wire.Deposit // the latest, once this controller has made them
-	held     map[*node]*holding         // by each node that has reported in full
-	next     *round                     // that somebody waits for, until the next flush
-	owed     func() error               // see TakeReceipt
-	outdated bool                       // the contents may have changed
-	unsent   bool                       // some node may lack them
-	unaware  int                        // nodes that are being told for the first time that there are keepers
+	sealers  [escrowParts]sealer // with the latest deposits, once this controller has made them
+	held     map[*node]*holding  // by each node that has reported in full
+	next     *round              // that somebody waits for, until the next flush
+	owed     func() error        // see TakeReceipt
+	outdated bool                // the contents may have changed
+	unsent   bool                // some node may lack them
+	unaware  int                 // nodes that are being told for the first time that there are keepers
 
 	caughtUp  bool
 	trusted   bool // an operator has said not to wait for nodes that are down
@@ -59,7 +58,7 @@ type Escrow struct {
 
 // A holding is what one node has synced.
 type holding struct {
-	versions        [escrowParts]uint64
+	versions, bases [escrowParts]uint64
 	illegible       bool // it has shown something that control can't decrypt
 	foreign         bool // or another escrow's deposits
 	proven          bool // to be the latest that it has ever synced
@@ -82,11 +81,6 @@ func escrowCipher(key [32]byte) cipher.AEAD {
 	block, _ := aes.NewCipher(key[:])              // the length is right
 	aead, _ := cipher.NewGCMWithRandomNonce(block) // and the block is AES's
 	return aead
-}
-
-// labelOf is authenticated with the contents, so that no node can pass them off as another part, or a later version.
-func labelOf(d *wire.Deposit) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(d.Part)}, d.Origin), d.Version)
 }
 
 func (e *Escrow) save() { e.out.put(escrowKey, e.record) }
@@ -151,10 +145,9 @@ func (e *Escrow) renew(part wire.Deposit_Part) {
 		e.record.Origin = cmp.Or(e.record.Origin, p.Version)
 		e.save()
 	}
-	if e.deposits[part].GetVersion() != p.Version {
-		d := &wire.Deposit{Part: part, Version: p.Version, Origin: e.record.Origin}
-		d.Sealed = e.cipher.Seal(nil, nil, plain, labelOf(d))
-		e.deposits[part], e.unsent = d, true
+	if s := &e.sealers[part]; s.latest.GetVersion() != p.Version {
+		s.seal(e.cipher, &wire.Deposit{Part: part, Version: p.Version, Origin: e.record.Origin}, plain, e.levels.allows(level.BasedDeposits))
+		e.unsent = true
 	}
 }
 
@@ -175,9 +168,9 @@ func (e *Escrow) send(now time.Duration) {
 		if keeps && h.provable && !h.proven && e.levels.allows(level.ProvenKeepers) {
 			due.RenewedIn = n.identity().Boot
 		}
-		for _, d := range e.deposits {
-			if due.RenewedIn != 0 || h.versions[d.Part] < d.Version && (keeps || d.Part == wire.Deposit_NODES) {
-				due.Parts = append(due.Parts, d)
+		for _, s := range e.sealers {
+			if d := s.latest; due.RenewedIn != 0 || h.versions[d.Part] < d.Version && (keeps || d.Part == wire.Deposit_NODES) {
+				due.Parts = append(due.Parts, s.forHolderOf(h.bases[d.Part]))
 			}
 		}
 		if len(due.Parts) > 0 && !h.sending {
@@ -194,10 +187,11 @@ func (e *Escrow) deliver(n *node, h *holding, due *wire.Deposits) {
 		h.sending, h.failed = false, !succeeded(result)
 		if h.failed {
 			n.behind = n.behind || result != nil // it may hold a later version
+			clear(h.bases[:])                    // or another base
 			return
 		}
 		for _, d := range due.Parts {
-			h.versions[d.Part] = d.Version
+			h.versions[d.Part], h.bases[d.Part] = d.Version, d.BaseId
 		}
 		h.proven = h.proven || due.RenewedIn != 0
 		e.unsent, e.outdated = true, e.outdated || len(e.record.Keepers.Former) > 0

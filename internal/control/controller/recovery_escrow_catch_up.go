@@ -25,7 +25,7 @@ type opened struct {
 func (e *Escrow) open(theirs *wire.Deposits) (parts [escrowParts]*opened, legible bool) {
 	legible = true
 	for _, d := range theirs.GetParts() {
-		if plain, err := e.cipher.Open(nil, nil, d.Sealed, labelOf(d)); err != nil || uint(d.Part) >= uint(escrowParts) {
+		if plain, err := unseal(e.cipher, d); err != nil || uint(d.Part) >= uint(escrowParts) {
 			legible = false
 		} else {
 			parts[d.Part] = &opened{part: d.Part, origin: d.Origin, version: d.Version, plain: plain}

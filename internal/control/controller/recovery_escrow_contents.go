@@ -16,7 +16,7 @@ import (
 const (
 	// escrowedDeletions covers those of which no node may have heard yet. Nodes remember the rest.
 	escrowedDeletions = 256
-	// maxPendingBytes holds changes to tables back while so much waits for partitions, since keepers are sent it whole.
+	// maxPendingBytes holds changes to tables back while so much waits for partitions, since each call has it encoded anew.
 	maxPendingBytes = 16 << 20
 )
 
@@ -78,7 +78,7 @@ func encodeAlike(m interface {
 
 // checkRoom must pass before a table is created, updated or backed up.
 func (e *Escrow) checkRoom() error {
-	if len(e.deposits[wire.Deposit_CALLS].GetSealed()) > maxPendingBytes {
+	if e.sealers[wire.Deposit_CALLS].size > maxPendingBytes {
 		return status.Error(codes.Unavailable, "too many changes to tables are waiting for their partitions")
 	}
 	return nil

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -552,4 +553,34 @@ func TestAChangeThatRelease03LeftPendingIsKept(t *testing.T) {
 			w.wantSettings("", 2)
 		}
 	}
+}
+
+func TestALargeDepositIsSentAsADifferenceAndIsStillWholeOnEveryKeeper(t *testing.T) {
+	w := newWorld(t, 5)
+	var ids []string
+	makeKeys := func(n int) (sent int) {
+		w.deliver = func(c Command) bool { sent += c.Op.GetKeepDeposits().SizeVT(); return true }
+		for range n {
+			ids = append(ids, fmt.Sprintf("%x%x%x", w.cfg.Rand.Uint64(), w.cfg.Rand.Uint64(), w.cfg.Rand.Uint64()))
+			w.mustMakeKey(ids[len(ids)-1])
+		}
+		return sent
+	}
+	makeKeys(150)
+	old, whole := w.hosts[0].deposits, w.Escrow.sealers[wire.Deposit_KEYS].size
+	// The calls' outcomes are still too few to be sent as differences.
+	if sent := makeKeys(50)/50/len(w.hosts) - w.Escrow.sealers[wire.Deposit_CALLS].latest.SizeVT(); whole < leastBased || sent > whole/5 {
+		t.Errorf("a key costs %d bytes for each keeper, where all take %d", sent, whole)
+	}
+	w.hosts[0].deposits = old // control believes that it has a later base
+	makeKeys(1)
+	w.run(2 * resyncEvery)
+	for _, h := range w.hosts {
+		if parts, legible := w.Escrow.open(h.deposits); !legible || parts[wire.Deposit_KEYS].version != w.Escrow.latest().versions[wire.Deposit_KEYS] {
+			t.Errorf("%s lacks the latest keys", h.id.Address)
+		}
+	}
+	w.goBack(map[string][]byte{})
+	w.run(2 * silence)
+	w.wantRoutersToGet(append([]string{"first"}, ids...)...)
 }

@@ -2,6 +2,7 @@ package scale
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/control/client"
@@ -31,7 +34,7 @@ const (
 type ControlConfig struct {
 	Shape `embed:""`
 
-	Trials   []string      `help:"What to put control through, in order: ${enum}." enum:"calm,consoles,starts,enlarge,failover,outage" default:"calm,consoles,starts,enlarge,failover,outage"`
+	Trials   []string      `help:"What to put control through, in order: ${enum}." enum:"calm,consoles,starts,changes,enlarge,failover,outage" default:"calm,consoles,starts,changes,enlarge,failover,outage"`
 	Consoles int           `help:"How many consoles are open in that trial." default:"50"`
 	Each     time.Duration `help:"How long the calm and the consoles are measured." default:"10s"`
 	Profiles string        `help:"Write a profile of each control process's CPU here, for so long from the start of each trial." type:"existingdir" placeholder:"DIR"`
@@ -47,7 +50,7 @@ type controlTrials struct {
 func RunControl(ctx context.Context, cfg ControlConfig, out io.Writer) error {
 	return cfg.with(ctx, out, cluster.Control, func(ctx context.Context, r *rig) error {
 		t := controlTrials{r, cfg}
-		trials := map[string]func(context.Context) (string, error){"calm": t.calm, "consoles": t.consoles, "starts": t.starts, "enlarge": t.enlarge, "failover": t.failover, "outage": t.outage}
+		trials := map[string]func(context.Context) (string, error){"calm": t.calm, "consoles": t.consoles, "starts": t.starts, "changes": t.changes, "enlarge": t.enlarge, "failover": t.failover, "outage": t.outage}
 		routers, err := t.dialRouters(ctx, r.Nodes/nodesForRouter)
 		if err != nil {
 			return err
@@ -166,7 +169,7 @@ func (t controlTrials) costOf(ctx context.Context, do func()) (c cost, _ error) 
 func (t controlTrials) calm(ctx context.Context) (string, error) {
 	c, err := t.costOf(ctx, func() { wait.For(ctx, t.cfg.Each) })
 	counts := t.world.counts.take()
-	return fmt.Sprintf("%.2f cores, %d MiB; %d moves, and %d directories of %d KB in all", c.cores, c.had+c.grown, counts["Move"], counts["SetDirectory"], counts["SetDirectory bytes"]/1000), err
+	return fmt.Sprintf("%.2f cores, %d MiB; %d moves, and %d directories of %d KB in all", c.cores, c.had+c.grown, counts["Move"], counts["SetDirectory"], counts["directories' bytes"]/1000), err
 }
 
 // consoles also reads the metrics every second, as a benchmark does.
@@ -251,6 +254,31 @@ func (t controlTrials) starts(ctx context.Context) (string, error) {
 		len(took.all), len(routers), quantileMs(took.all, 0.5)/1000, quantileMs(took.all, 1)/1000, realTook.Seconds(), c.cores, c.grown, c.had), errors.Join(err, realErr)
 }
 
+// changes tags tables one at a time, once the escrow holds as many outcomes of calls as it will.
+func (t controlTrials) changes(ctx context.Context) (string, error) {
+	const filling, measured = 1100, 100
+	tag := func(i int) error {
+		origin := &wire.Origin{Id: []byte(rand.Text()[:16]), SignedMs: time.Now().UnixMilli()}
+		_, err := t.control.UpdateTable(client.WithOrigin(ctx, origin), &wire.TableUpdate{Name: tableName(t.Tables - 1 - i%t.Tables), SetTags: map[string]string{"owner": rand.Text()}})
+		return err
+	}
+	var tagging errgroup.Group
+	tagging.SetLimit(creators)
+	for i := range filling {
+		tagging.Go(func() error { return tag(i) })
+	}
+	err := tagging.Wait()
+	wait.For(ctx, time.Second)
+	t.world.counts.take()
+	var took timings
+	for i := 0; i < measured && err == nil; i++ {
+		began := time.Now()
+		err = tag(i)
+		took.time(began, err)
+	}
+	return fmt.Sprintf("each took %.0f ms, and %.1f KB of deposits", quantileMs(took.all, 0.5), float64(t.world.counts.take()["KeepDeposits bytes"])/measured/1000), err
+}
+
 // enlarge raises the budget of a table of one partition, and waits until no node has twice its share of a cell's.
 func (t controlTrials) enlarge(ctx context.Context) (string, error) {
 	const partitions, unitsEach = 160, 125
@@ -267,7 +295,7 @@ func (t controlTrials) enlarge(ctx context.Context) (string, error) {
 		if spread := all >= partitions && led*nodes <= 2*all && held*nodes <= 2*placement.Replicas*all; spread || err != nil || time.Since(began) > giveUpAfter {
 			counts := t.world.counts.take()
 			return fmt.Sprintf("after %.1f s, no node leads over %d of its %d partitions, or holds over %d; %d moves, and %d directories of %d KB in all",
-				time.Since(began).Seconds(), led, all, held, counts["Move"], counts["SetDirectory"], counts["SetDirectory bytes"]/1000), err
+				time.Since(began).Seconds(), led, all, held, counts["Move"], counts["SetDirectory"], counts["directories' bytes"]/1000), err
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -154,10 +155,11 @@ func (n *node) create(c *wire.CreateReplica) *partition {
 
 // reportTo follows a real node's rules. Above all, after a failure it reports in full only once a small report has got through.
 func (n *node) reportTo(control wire.ControlClient) {
-	ctx, list := n.world.ctx, new(wire.NodeList)
+	ctx, list, directories := n.world.ctx, new(wire.NodeList), client.Directories{}
 	wait.For(ctx, rand.N(reportEvery))
 	for full, failing, tick := true, false, 0; n.thaw(ctx) == nil; tick++ {
 		report := n.report(full, tick, list)
+		report.RememberedDirectories = directories.Digests()
 		call, cancel := context.WithTimeout(ctx, reportTimeout)
 		asked := time.Now()
 		ack, err := control.Report(call, report)
@@ -165,8 +167,11 @@ func (n *node) reportTo(control wire.ControlClient) {
 		if time.Since(asked) > time.Second {
 			n.world.counts.add("late reports", 1)
 		}
-		if n.obey(ack.GetOps()); ack.GetNodes() != nil {
-			list = ack.Nodes
+		if err == nil {
+			n.world.counts.add("directories' bytes", (&wire.NodeReportAck{Ops: ack.Ops, DirectoryPatches: ack.DirectoryPatches}).SizeVT())
+			directories.Expand(ack)
+			n.obey(ack.Ops)
+			list = cmp.Or(ack.Nodes, list)
 		}
 		if full, failing = err == nil && (failing || ack.WantFull), err != nil; !full || report.Full {
 			wait.For(ctx, reportEvery*9/10+rand.N(reportEvery/5))

@@ -10,10 +10,19 @@ const Unfounded = `the cluster has not been founded. If it is new, run "heatsink
 
 // With returns the deposits with those of more in their places, and changes neither. It accepts nil.
 // It fails if any would replace a later version: the order is a late one, or its sender has yet to catch up.
+// It also fails if one lacks a base that isn't held.
 func (d *Deposits) With(more *Deposits) (_ *Deposits, ok bool) {
 	all := slices.Clone(d.GetParts())
 	for _, next := range more.Parts {
-		switch i := slices.IndexFunc(all, func(held *Deposit) bool { return held.Part == next.Part }); {
+		i := slices.IndexFunc(all, func(held *Deposit) bool { return held.Part == next.Part })
+		if next.BaseId != 0 && len(next.Base) == 0 {
+			if i < 0 || all[i].BaseId != next.BaseId {
+				return d, false
+			}
+			next = next.CloneVT()
+			next.Base = all[i].Base
+		}
+		switch {
 		case i < 0:
 			all = append(all, next)
 		case all[i].Version > next.Version:

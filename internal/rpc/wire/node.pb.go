@@ -118,7 +118,7 @@ func (x Deposit_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deposit_Part.Descriptor instead.
 func (Deposit_Part) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{37, 0}
+	return file_node_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // An Identity names one run of one store.
@@ -3306,41 +3306,42 @@ func (x *PartitionStatus) GetHistoryBytes() int64 {
 // A NodeReport goes to control about once a second. Unless it is full, it names
 // only what has changed, so idle partitions cost nothing.
 type NodeReport struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Membership        *Membership            `protobuf:"bytes,190,opt,name=membership,proto3" json:"membership,omitempty"` // as control last told it
-	Node              *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Zone              string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	Levels            *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"`
-	Full              bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
-	Led               []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
-	Leaderless        []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                                                    // for some seconds: waiting, or removed without knowing
-	Directories       map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                                     // in a full report: every table held, and its directory's version
-	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                                                                   // some of those that it keeps, in case their partitions have been merged away
-	SettingsVersions  map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: for each table, the latest that any of its replicas has applied
-	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
-	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
-	Deposits          *Deposits              `protobuf:"bytes,41,opt,name=deposits,proto3" json:"deposits,omitempty"`                                                                                                                       // likewise
-	FirstBoot         uint64                 `protobuf:"fixed64,120,opt,name=first_boot,json=firstBoot,proto3" json:"first_boot,omitempty"`                                                                                                 // likewise: of its incarnation
-	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
-	OrphanedLocks     []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                               // some of the tables that have a lock whose outcome is lost
-	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	CrowdingTables    []uint64               `protobuf:"fixed64,140,rep,packed,name=crowding_tables,json=crowdingTables,proto3" json:"crowding_tables,omitempty"`     // those whose histories are filling its disk, which then counts as full
-	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
-	PaceNs            int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`                                       // between its batches, because its network is late
-	Slow              bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
-	WallMs            int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
-	SteadyMs          int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`                                // the same, ignoring jumps: see clock.Steady
-	RememberedMs      int64                  `protobuf:"varint,45,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"`                    // see clock.Memory
-	BeforeRebootMs    int64                  `protobuf:"varint,80,opt,name=before_reboot_ms,json=beforeRebootMs,proto3" json:"before_reboot_ms,omitempty"`            // likewise
-	QueueingNs        int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
-	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
-	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
-	NodesDigest       uint64                 `protobuf:"fixed64,96,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`                 // of the NodeList that it has
-	PeersDown         []string               `protobuf:"bytes,70,rep,name=peers_down,json=peersDown,proto3" json:"peers_down,omitempty"`                         // of those that it watches
-	PeersUp           uint32                 `protobuf:"varint,72,opt,name=peers_up,json=peersUp,proto3" json:"peers_up,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Membership            *Membership            `protobuf:"bytes,190,opt,name=membership,proto3" json:"membership,omitempty"` // as control last told it
+	Node                  *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Zone                  string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Levels                *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"`
+	Full                  bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Led                   []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
+	Leaderless            []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                                                                    // for some seconds: waiting, or removed without knowing
+	Directories           map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                                                     // in a full report: every table held, and its directory's version
+	Tombstones            []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                                                                                   // some of those that it keeps, in case their partitions have been merged away
+	SettingsVersions      map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                 // in a full report: for each table, the latest that any of its replicas has applied
+	LastDropped           []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
+	Revocations           *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                                // in a full report: all that it has been told to keep
+	Deposits              *Deposits              `protobuf:"bytes,41,opt,name=deposits,proto3" json:"deposits,omitempty"`                                                                                                                                       // likewise
+	RememberedDirectories map[uint64]uint64      `protobuf:"bytes,121,rep,name=remembered_directories,json=rememberedDirectories,proto3" json:"remembered_directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // by table: the digest of one that a DirectoryPatch may build on
+	FirstBoot             uint64                 `protobuf:"fixed64,120,opt,name=first_boot,json=firstBoot,proto3" json:"first_boot,omitempty"`                                                                                                                 // likewise: of its incarnation
+	Nodes                 []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
+	OrphanedLocks         []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                                               // some of the tables that have a lock whose outcome is lost
+	Stopping              bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	DiskFull              bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	CrowdingTables        []uint64               `protobuf:"fixed64,140,rep,packed,name=crowding_tables,json=crowdingTables,proto3" json:"crowding_tables,omitempty"`     // those whose histories are filling its disk, which then counts as full
+	CrowdedBySetAside     bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
+	PaceNs                int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`                                       // between its batches, because its network is late
+	Slow                  bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
+	WallMs                int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
+	SteadyMs              int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`                                // the same, ignoring jumps: see clock.Steady
+	RememberedMs          int64                  `protobuf:"varint,45,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"`                    // see clock.Memory
+	BeforeRebootMs        int64                  `protobuf:"varint,80,opt,name=before_reboot_ms,json=beforeRebootMs,proto3" json:"before_reboot_ms,omitempty"`            // likewise
+	QueueingNs            int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
+	Version               string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
+	AsksIfReplicated      bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
+	NodesDigest           uint64                 `protobuf:"fixed64,96,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`                 // of the NodeList that it has
+	PeersDown             []string               `protobuf:"bytes,70,rep,name=peers_down,json=peersDown,proto3" json:"peers_down,omitempty"`                         // of those that it watches
+	PeersUp               uint32                 `protobuf:"varint,72,opt,name=peers_up,json=peersUp,proto3" json:"peers_up,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -3460,6 +3461,13 @@ func (x *NodeReport) GetRevocations() *Revocations {
 func (x *NodeReport) GetDeposits() *Deposits {
 	if x != nil {
 		return x.Deposits
+	}
+	return nil
+}
+
+func (x *NodeReport) GetRememberedDirectories() map[uint64]uint64 {
+	if x != nil {
+		return x.RememberedDirectories
 	}
 	return nil
 }
@@ -3610,6 +3618,7 @@ type NodeReportAck struct {
 	RoutersReachedMs int64                  `protobuf:"varint,41,opt,name=routers_reached_ms,json=routersReachedMs,proto3" json:"routers_reached_ms,omitempty"` // likewise
 	AgreedMs         int64                  `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                           // see clock.Tally.Agreed
 	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
+	DirectoryPatches []*DirectoryPatch      `protobuf:"bytes,120,rep,name=directory_patches,json=directoryPatches,proto3" json:"directory_patches,omitempty"`   // each in the place of a set_directory
 	Nodes            *NodeList              `protobuf:"bytes,96,opt,name=nodes,proto3" json:"nodes,omitempty"`                                                  // unless the report's digest shows that the node has it
 	KeepWatching     []string               `protobuf:"bytes,70,rep,name=keep_watching,json=keepWatching,proto3" json:"keep_watching,omitempty"`                // those of its peers_down that report too, so that control hears when the links are mended
 	CutOff           bool                   `protobuf:"varint,72,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                                 // it reaches none of its peers, though they are up
@@ -3724,6 +3733,13 @@ func (x *NodeReportAck) GetOps() []*AdminOp {
 	return nil
 }
 
+func (x *NodeReportAck) GetDirectoryPatches() []*DirectoryPatch {
+	if x != nil {
+		return x.DirectoryPatches
+	}
+	return nil
+}
+
 func (x *NodeReportAck) GetNodes() *NodeList {
 	if x != nil {
 		return x.Nodes
@@ -3745,6 +3761,58 @@ func (x *NodeReportAck) GetCutOff() bool {
 	return false
 }
 
+type DirectoryPatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Delta         []byte                 `protobuf:"bytes,2,opt,name=delta,proto3" json:"delta,omitempty"` // from the encoded directory that the report has named: see package delta
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryPatch) Reset() {
+	*x = DirectoryPatch{}
+	mi := &file_node_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryPatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryPatch) ProtoMessage() {}
+
+func (x *DirectoryPatch) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryPatch.ProtoReflect.Descriptor instead.
+func (*DirectoryPatch) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *DirectoryPatch) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *DirectoryPatch) GetDelta() []byte {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
 // A NodeList is every node that control knows of, up or down.
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3757,7 +3825,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3837,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3850,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{34}
+	return file_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3817,7 +3885,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[35]
+	mi := &file_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3897,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[35]
+	mi := &file_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3910,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{35}
+	return file_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3869,7 +3937,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[36]
+	mi := &file_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3949,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[36]
+	mi := &file_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3962,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{36}
+	return file_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3910,14 +3978,16 @@ type Deposit struct {
 	Part          Deposit_Part           `protobuf:"varint,1,opt,name=part,proto3,enum=heatsink.v1.Deposit_Part" json:"part,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Sealed        []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Origin        uint64                 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"` // as in EscrowRecord
+	Origin        uint64                 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`                  // as in EscrowRecord
+	BaseId        uint64                 `protobuf:"fixed64,120,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"` // if what is sealed is only the difference from a base
+	Base          []byte                 `protobuf:"bytes,121,opt,name=base,proto3" json:"base,omitempty"`                     // sealed too. An order leaves it out if the node has it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_node_proto_msgTypes[37]
+	mi := &file_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +3999,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[37]
+	mi := &file_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4012,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{37}
+	return file_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Deposit) GetPart() Deposit_Part {
@@ -3973,6 +4043,20 @@ func (x *Deposit) GetOrigin() uint64 {
 	return 0
 }
 
+func (x *Deposit) GetBaseId() uint64 {
+	if x != nil {
+		return x.BaseId
+	}
+	return 0
+}
+
+func (x *Deposit) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 type Deposits struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Parts   []*Deposit             `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
@@ -3986,7 +4070,7 @@ type Deposits struct {
 
 func (x *Deposits) Reset() {
 	*x = Deposits{}
-	mi := &file_node_proto_msgTypes[38]
+	mi := &file_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4082,7 @@ func (x *Deposits) String() string {
 func (*Deposits) ProtoMessage() {}
 
 func (x *Deposits) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[38]
+	mi := &file_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4095,7 @@ func (x *Deposits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
 func (*Deposits) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{38}
+	return file_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Deposits) GetParts() []*Deposit {
@@ -4346,7 +4430,7 @@ const file_node_proto_rawDesc = "" +
 	"uncompared\x18\x82\x06 \x01(\bR\n" +
 	"uncompared\x12\x1b\n" +
 	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputed\x12$\n" +
-	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\x9c\v\n" +
+	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xd1\f\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -4367,7 +4451,8 @@ const file_node_proto_rawDesc = "" +
 	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
 	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
 	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x121\n" +
-	"\bdeposits\x18) \x01(\v2\x15.heatsink.v1.DepositsR\bdeposits\x12\x1d\n" +
+	"\bdeposits\x18) \x01(\v2\x15.heatsink.v1.DepositsR\bdeposits\x12i\n" +
+	"\x16remembered_directories\x18y \x03(\v22.heatsink.v1.NodeReport.RememberedDirectoriesEntryR\x15rememberedDirectories\x12\x1d\n" +
 	"\n" +
 	"first_boot\x18x \x01(\x06R\tfirstBoot\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12%\n" +
@@ -4396,7 +4481,10 @@ const file_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15SettingsVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x83\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aH\n" +
+	"\x1aRememberedDirectoriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\xcd\x04\n" +
 	"\rNodeReportAck\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
@@ -4412,10 +4500,14 @@ const file_node_proto_rawDesc = "" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12,\n" +
 	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12&\n" +
-	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12+\n" +
+	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12H\n" +
+	"\x11directory_patches\x18x \x03(\v2\x1b.heatsink.v1.DirectoryPatchR\x10directoryPatches\x12+\n" +
 	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\x12#\n" +
 	"\rkeep_watching\x18F \x03(\tR\fkeepWatching\x12\x17\n" +
-	"\acut_off\x18H \x01(\bR\x06cutOff\"z\n" +
+	"\acut_off\x18H \x01(\bR\x06cutOff\"<\n" +
+	"\x0eDirectoryPatch\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
+	"\x05delta\x18\x02 \x01(\fR\x05delta\"z\n" +
 	"\bNodeList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x128\n" +
@@ -4431,12 +4523,14 @@ const file_node_proto_rawDesc = "" +
 	"revoked_ms\x18\x01 \x03(\v2'.heatsink.v1.Revocations.RevokedMsEntryR\trevokedMs\x1a<\n" +
 	"\x0eRevokedMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaa\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd7\x01\n" +
 	"\aDeposit\x12-\n" +
 	"\x04part\x18\x01 \x01(\x0e2\x19.heatsink.v1.Deposit.PartR\x04part\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\fR\x06sealed\x12\x16\n" +
-	"\x06origin\x18\x04 \x01(\x04R\x06origin\"&\n" +
+	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12\x17\n" +
+	"\abase_id\x18x \x01(\x06R\x06baseId\x12\x12\n" +
+	"\x04base\x18y \x01(\fR\x04base\"&\n" +
 	"\x04Part\x12\t\n" +
 	"\x05NODES\x10\x00\x12\b\n" +
 	"\x04KEYS\x10\x01\x12\t\n" +
@@ -4462,7 +4556,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(Deposit_Part)(0),        // 1: heatsink.v1.Deposit.Part
@@ -4500,33 +4594,35 @@ var file_node_proto_goTypes = []any{
 	(*PartitionStatus)(nil),  // 33: heatsink.v1.PartitionStatus
 	(*NodeReport)(nil),       // 34: heatsink.v1.NodeReport
 	(*NodeReportAck)(nil),    // 35: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 36: heatsink.v1.NodeList
-	(*Membership)(nil),       // 37: heatsink.v1.Membership
-	(*Revocations)(nil),      // 38: heatsink.v1.Revocations
-	(*Deposit)(nil),          // 39: heatsink.v1.Deposit
-	(*Deposits)(nil),         // 40: heatsink.v1.Deposits
-	nil,                      // 41: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 42: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 43: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 44: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 45: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 46: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 47: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 48: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 49: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 50: heatsink.v1.FeedReceipt
-	(*Stretch)(nil),          // 51: heatsink.v1.Stretch
-	(*PartitionState)(nil),   // 52: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 53: heatsink.v1.Directory
-	(*Levels)(nil),           // 54: heatsink.v1.Levels
-	(*Settings)(nil),         // 55: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 56: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 57: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 58: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 59: heatsink.v1.DateRange
-	(*Route)(nil),            // 60: heatsink.v1.Route
-	(*IndexCount)(nil),       // 61: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 62: heatsink.v1.FeedStatus
+	(*DirectoryPatch)(nil),   // 36: heatsink.v1.DirectoryPatch
+	(*NodeList)(nil),         // 37: heatsink.v1.NodeList
+	(*Membership)(nil),       // 38: heatsink.v1.Membership
+	(*Revocations)(nil),      // 39: heatsink.v1.Revocations
+	(*Deposit)(nil),          // 40: heatsink.v1.Deposit
+	(*Deposits)(nil),         // 41: heatsink.v1.Deposits
+	nil,                      // 42: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 43: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 44: heatsink.v1.NodeReport.RememberedDirectoriesEntry
+	nil,                      // 45: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 46: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 47: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 48: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 49: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 50: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 51: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 52: heatsink.v1.FeedReceipt
+	(*Stretch)(nil),          // 53: heatsink.v1.Stretch
+	(*PartitionState)(nil),   // 54: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 55: heatsink.v1.Directory
+	(*Levels)(nil),           // 56: heatsink.v1.Levels
+	(*Settings)(nil),         // 57: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 58: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 59: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 60: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 61: heatsink.v1.DateRange
+	(*Route)(nil),            // 62: heatsink.v1.Route
+	(*IndexCount)(nil),       // 63: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 64: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -4534,96 +4630,98 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	3,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	7,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	44, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	46, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	9,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	10, // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	45, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	46, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	47, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	47, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	48, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	49, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	11, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	12, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	48, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	49, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	50, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	50, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	51, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	52, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
 	16, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
 	17, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	51, // 18: heatsink.v1.PeerMessage.stretch:type_name -> heatsink.v1.Stretch
+	53, // 18: heatsink.v1.PeerMessage.stretch:type_name -> heatsink.v1.Stretch
 	8,  // 19: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
-	46, // 20: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	47, // 21: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	47, // 22: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	46, // 23: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	48, // 20: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	49, // 21: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	49, // 22: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	48, // 23: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	2,  // 24: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	52, // 25: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	53, // 26: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	54, // 25: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	55, // 26: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	13, // 27: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 28: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
 	21, // 29: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	54, // 30: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	56, // 30: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
 	30, // 31: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	20, // 32: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
 	24, // 33: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	55, // 34: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	57, // 34: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	22, // 35: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
 	29, // 36: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	22, // 37: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	22, // 38: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	53, // 39: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	55, // 39: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	22, // 40: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	47, // 41: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	49, // 41: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	23, // 42: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	38, // 43: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	40, // 44: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
-	56, // 45: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	39, // 43: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	41, // 44: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	58, // 45: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
 	28, // 46: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	57, // 47: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	59, // 47: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
 	25, // 48: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
 	22, // 49: heatsink.v1.AdminOp.describe_log:type_name -> heatsink.v1.Empty
-	47, // 50: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	55, // 51: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	53, // 52: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	49, // 50: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	57, // 51: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	55, // 52: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	2,  // 53: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	55, // 54: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
+	57, // 54: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
 	27, // 55: heatsink.v1.Salvage.neighbours:type_name -> heatsink.v1.SalvageNeighbour
 	26, // 56: heatsink.v1.Salvage.verdicts:type_name -> heatsink.v1.LogVerdict
 	2,  // 57: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
 	0,  // 58: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
 	33, // 59: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	58, // 60: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	60, // 60: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
 	32, // 61: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	55, // 62: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	53, // 63: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	57, // 62: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	55, // 63: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
 	31, // 64: heatsink.v1.AdminResult.log:type_name -> heatsink.v1.HeldLog
-	47, // 65: heatsink.v1.HeldLog.applied:type_name -> heatsink.v1.Descriptor
-	59, // 66: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	59, // 67: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	60, // 68: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	61, // 69: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	62, // 70: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	57, // 71: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	37, // 72: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	49, // 65: heatsink.v1.HeldLog.applied:type_name -> heatsink.v1.Descriptor
+	61, // 66: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	61, // 67: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	62, // 68: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	63, // 69: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	64, // 70: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	59, // 71: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	38, // 72: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
 	2,  // 73: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	54, // 74: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	56, // 74: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
 	33, // 75: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
 	33, // 76: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	41, // 77: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	47, // 78: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	42, // 79: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	38, // 80: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	40, // 81: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
-	21, // 82: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	36, // 83: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	37, // 84: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	43, // 85: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	1,  // 86: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	39, // 87: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
-	18, // 88: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	19, // 89: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	89, // [89:90] is the sub-list for method output_type
-	88, // [88:89] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	42, // 77: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	49, // 78: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	43, // 79: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	39, // 80: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	41, // 81: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	44, // 82: heatsink.v1.NodeReport.remembered_directories:type_name -> heatsink.v1.NodeReport.RememberedDirectoriesEntry
+	21, // 83: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	36, // 84: heatsink.v1.NodeReportAck.directory_patches:type_name -> heatsink.v1.DirectoryPatch
+	37, // 85: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	38, // 86: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	45, // 87: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 88: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	40, // 89: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	18, // 90: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	19, // 91: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	91, // [91:92] is the sub-list for method output_type
+	90, // [90:91] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -4688,7 +4786,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

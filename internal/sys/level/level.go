@@ -43,6 +43,7 @@ const (
 	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
 
 	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
+	BasedDeposits Level = 5 // a large deposit is a base and a difference
 
 	latest Level = 5
 )
@@ -79,7 +80,10 @@ var introduced = map[Level][]string{
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
 
 		// The escrow. A report's field needs no gate, since nothing of it is stored.
-		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot",
+		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot", "Deposit.base_id", "Deposit.base",
+
+		// Patches of directories need none either: only a node that asks for them gets them.
+		"NodeReport.remembered_directories", "NodeReportAck.directory_patches",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
