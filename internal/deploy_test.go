@@ -54,3 +54,15 @@ func TestTheExamplesAreFitForProduction(t *testing.T) {
 		}
 	}
 }
+
+// K29. A router that starts meanwhile can't serve.
+func TestTheExamplesStopNoRouterWhileControlIsDown(t *testing.T) {
+	const gauge = "heatsink_router_out_of_touch"
+	unit, pods := read(t, ".service")["deploy/systemd/heatsink-router.service"], read(t, ".yaml")["deploy/kubernetes/heatsink.yaml"]
+	if stop := strings.Join(matches(`(?m)^ExecStop=(.*)$`, unit), ""); !strings.Contains(stop, gauge+" 1") || !strings.Contains(read(t, ".go")["internal/router/router.go"], `"`+gauge+`"`) {
+		t.Errorf("a router's stop runs %q, which doesn't wait on a gauge that routers have", stop)
+	}
+	if !strings.Contains(pods, "rollingUpdate: {maxUnavailable: 0") || !strings.Contains(pods, "values: [control, router]") {
+		t.Error("a rollout or an eviction can stop a router that no other could replace")
+	}
+}

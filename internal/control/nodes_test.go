@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	labclient "heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
@@ -119,4 +120,23 @@ func TestTablesAreCreatedAndDeletedWhileANodeIsDown(t *testing.T) {
 	for _, m := range f.Members(cluster.Node) {
 		f.awaitEmpty(m)
 	}
+}
+
+// K23. Of seven nodes in three zones all are keepers, and four can prove to the catalog that it has missed nothing.
+func TestATableIsCreatedAfterControlRebootsThoughTwoNodesAreDown(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Nodes: 7})
+	nodes := r.Members(cluster.Node)
+	for _, m := range nodes[2:] { // a restart keeps the proof
+		r.must(m.Restart())
+	}
+	r.awaitReady(nodes...)
+	time.Sleep(4 * time.Second) // the first roll call ends once every node has had time to report
+	_, err := r.control.CreateAccessKey(r.ctx, &wire.AccessKey{Tables: []string{"*"}, Read: true})
+	r.must(err)
+	cluster.Each(nodes[:2], (*cluster.Member).Kill)
+	r.cutPower(r.controls...)
+	r.must(r.controls[0].Start())
+	r.create()
+	r.wantAllTables()
 }

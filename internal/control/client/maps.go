@@ -21,7 +21,7 @@ func LoadMaps(ctx context.Context, control wire.ControlClient, take func(*wire.M
 	}
 }
 
-// Pack returns the maps of a part. They name the same few nodes again and again, and so shrink to about a sixth.
+// Pack returns the maps of a part. They name the same few nodes again and again, and so compress well.
 func Pack(list *wire.RoutesList) []byte {
 	plain, _ := list.MarshalVT() // generated code, which can't fail
 	return delta.Encode(nil, plain)
