@@ -21,6 +21,7 @@ type Census struct {
 	health          health
 	down            map[string]uint32 // leaderless partitions, by table
 	disputedTables  []string
+	streams         []*wire.StreamStatus
 }
 
 // NewCensus begins one, of the tables that there are now.
@@ -44,6 +45,9 @@ func (c *Census) Count(now time.Duration) (more bool) {
 func (c *Census) add(t *table, h health) {
 	if c.indexes += uint32(len(t.Table.Indexes) + len(t.Table.GlobalIndexes)); !t.Table.Hidden() {
 		c.tables++
+	}
+	if t.Table.Streams.Latest() != nil {
+		c.streams = append(c.streams, t.streamStatus(c.controller.processes.lags))
 	}
 	c.health.all += h.all
 	c.health.unhealthy += h.unhealthy
@@ -75,6 +79,10 @@ func (c *Census) Status(now time.Duration) *wire.ClusterStatus {
 	status.UncomparedPartitions, status.DisputedPartitions = c.health.uncompared, c.health.disputed
 	disputed := slices.Sorted(slices.Values(c.disputedTables))
 	status.DisputedTables = disputed[:min(len(disputed), statusTop)]
+	for _, stream := range c.streams {
+		status.StreamBytes += stream.Bytes
+	}
+	status.Streams = notableStreams(c.streams, crowdedNodes(now, s.nodes, s.tables))
 	sum := s.processes.rates(now)
 	for name, partitions := range c.down {
 		sum.Leaderless(name, partitions)

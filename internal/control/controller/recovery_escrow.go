@@ -89,6 +89,9 @@ func (e *Escrow) review(now time.Duration) {
 	e.nodes.finishRemovals(now)
 	e.strangers.review(now)
 	e.explainWait(now)
+	if e.roll.over {
+		e.noteComplete()
+	}
 	e.outdated, e.unsent = true, true
 	maps.DeleteFunc(e.held, func(n *node, _ *holding) bool { return e.nodes.byAddress[n.identity().Address] != n })
 }

@@ -265,7 +265,7 @@ func (e *Escrow) callRoll(now time.Duration) {
 		e.catchUp(now)
 		e.roll.count(now, true) // the escrow may have named more nodes
 	}
-	if e.roll.over || e.roll.needless {
+	if e.roll.needless {
 		e.noteComplete()
 	}
 }

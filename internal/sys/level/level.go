@@ -78,6 +78,7 @@ var introduced = map[Level][]string{
 
 		// Streams.
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
+		"ClusterStatus.streams", "ClusterStatus.stream_bytes", "MemberReport.stream_lags_ms",
 
 		// The escrow. A report's field needs no gate, since nothing of it is stored.
 		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot", "Deposit.base_id", "Deposit.base",
