@@ -53,6 +53,7 @@ func (c *Census) add(t *table, h health) {
 	c.health.unhealthy += h.unhealthy
 	c.health.leaderless += h.leaderless
 	c.health.inOneZone += h.inOneZone
+	c.health.withTwo += h.withTwo
 	if h.down > 0 {
 		c.down[t.Table.Name] = h.down
 	}
@@ -75,6 +76,9 @@ func (c *Census) Status(now time.Duration) *wire.ClusterStatus {
 	status.Partitions, status.UnhealthyPartitions, status.LeaderlessPartitions = c.health.all, c.health.unhealthy, c.health.leaderless
 	if status.Zones = s.nodes.zones(); status.Zones >= zonesForSafety {
 		status.PartitionsInOneZone = c.health.inOneZone
+	}
+	if c.health.withTwo > 0 {
+		status.Repairs = s.nodes.describeRepairs(now, c.health.withTwo)
 	}
 	status.UncomparedPartitions, status.DisputedPartitions = c.health.uncompared, c.health.disputed
 	disputed := slices.Sorted(slices.Values(c.disputedTables))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -26,7 +27,7 @@ func (ns *nodeSet) zones() uint32 {
 
 // majorityInOneZone reports whether the partition would be lost with one zone, now or once its move is over.
 func (ns *nodeSet) majorityInOneZone(desc *wire.Descriptor) bool {
-	var before, after []string
+	before, after := make([]string, 0, placement.Replicas), make([]string, 0, placement.Replicas) // on the stack
 	for _, m := range desc.Members {
 		n := ns.byAddress[m.Address]
 		if n == nil || n.record.Zone == "" {

@@ -6,6 +6,7 @@ import "time"
 type health struct {
 	all, unhealthy, leaderless uint32
 	inOneZone                  uint32
+	withTwo                    uint32 // replicas
 	uncompared, disputed       uint32
 	down                       uint32 // leaderless, of a table that has been served
 }
@@ -63,8 +64,10 @@ func (hc *healthCounts) count(now time.Duration, t *table) (h health) {
 	}
 	for p := range t.all() {
 		h.all++
-		tally(&h.leaderless, !hc.nodes.led(now, p))
-		tally(&h.unhealthy, !hc.nodes.healthy(now, p))
+		led, healthy := hc.nodes.led(now, p), hc.nodes.healthy(now, p)
+		tally(&h.leaderless, !led)
+		tally(&h.unhealthy, !healthy)
+		tally(&h.withTwo, led && !healthy && hc.nodes.hasLostMember(now, p))
 		tally(&h.inOneZone, hc.nodes.majorityInOneZone(p.route.Desc))
 		tally(&h.uncompared, p.uncompared)
 		tally(&h.disputed, p.hasDisputes)
