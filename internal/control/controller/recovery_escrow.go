@@ -6,7 +6,6 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
-	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const escrowParts = int(wire.Deposit_CALLS) + 1
@@ -29,19 +29,20 @@ const escrowParts = int(wire.Deposit_CALLS) + 1
 //   - Keepers change through a joint configuration, as Raft's voters do. So the former ones lead to the present ones.
 type Escrow struct {
 	record   *wire.EscrowRecord
-	deposits [escrowParts]*wire.Deposit // the latest, once this controller has made them
-	held     map[*node]*holding         // by each node that has reported in full
-	next     *round                     // that somebody waits for, until the next flush
-	owed     func() error               // see TakeReceipt
-	outdated bool                       // the contents may have changed
-	unsent   bool                       // some node may lack them
-	unaware  int                        // nodes that are being told for the first time that there are keepers
+	sealers  [escrowParts]sealer // with the latest deposits, once this controller has made them
+	held     map[*node]*holding  // by each node that has reported in full
+	next     *round              // that somebody waits for, until the next flush
+	owed     func() error        // see TakeReceipt
+	outdated bool                // the contents may have changed
+	unsent   bool                // some node may lack them
+	unaware  int                 // nodes that are being told for the first time that there are keepers
 
 	caughtUp  bool
 	trusted   bool // an operator has said not to wait for nodes that are down
 	past      clusterPast
 	strangers strangers
 	shown     map[uint64][escrowParts]*opened // by origin: the latest that nodes hold, until it has caught up
+	missedAny bool                            // of those that nodes have shown meanwhile
 	explained string                          // why it hasn't, as last logged
 
 	founding uint64
@@ -57,9 +58,11 @@ type Escrow struct {
 
 // A holding is what one node has synced.
 type holding struct {
-	versions        [escrowParts]uint64
+	versions, bases [escrowParts]uint64
 	illegible       bool // it has shown something that control can't decrypt
 	foreign         bool // or another escrow's deposits
+	proven          bool // to be the latest that it has ever synced
+	provable        bool // its run has said which incarnation it is of
 	sending, failed bool
 }
 
@@ -80,17 +83,15 @@ func escrowCipher(key [32]byte) cipher.AEAD {
 	return aead
 }
 
-// labelOf is authenticated with the contents, so that no node can pass them off as another part, or a later version.
-func labelOf(d *wire.Deposit) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(d.Part)}, d.Origin), d.Version)
-}
-
 func (e *Escrow) save() { e.out.put(escrowKey, e.record) }
 
 func (e *Escrow) review(now time.Duration) {
 	e.nodes.finishRemovals(now)
 	e.strangers.review(now)
 	e.explainWait(now)
+	if e.roll.over {
+		e.noteComplete()
+	}
 	e.outdated, e.unsent = true, true
 	maps.DeleteFunc(e.held, func(n *node, _ *holding) bool { return e.nodes.byAddress[n.identity().Address] != n })
 }
@@ -147,10 +148,9 @@ func (e *Escrow) renew(part wire.Deposit_Part) {
 		e.record.Origin = cmp.Or(e.record.Origin, p.Version)
 		e.save()
 	}
-	if e.deposits[part].GetVersion() != p.Version {
-		d := &wire.Deposit{Part: part, Version: p.Version, Origin: e.record.Origin}
-		d.Sealed = e.cipher.Seal(nil, nil, plain, labelOf(d))
-		e.deposits[part], e.unsent = d, true
+	if s := &e.sealers[part]; s.latest.GetVersion() != p.Version {
+		s.seal(e.cipher, &wire.Deposit{Part: part, Version: p.Version, Origin: e.record.Origin}, plain, e.levels.allows(level.BasedDeposits))
+		e.unsent = true
 	}
 }
 
@@ -167,31 +167,36 @@ func (e *Escrow) send(now time.Duration) {
 			e.unaware++
 		}
 		keeps := slices.ContainsFunc(keepers, func(k *wire.Identity) bool { return k.Address == address })
-		var due []*wire.Deposit
-		for _, d := range e.deposits {
-			if h.versions[d.Part] < d.Version && (keeps || d.Part == wire.Deposit_NODES) {
-				due = append(due, d)
+		due := &wire.Deposits{ToStore: n.identity().Store}
+		if keeps && h.provable && !h.proven && e.levels.allows(level.ProvenKeepers) {
+			due.RenewedIn = n.identity().Boot
+		}
+		for _, s := range e.sealers {
+			if d := s.latest; due.RenewedIn != 0 || h.versions[d.Part] < d.Version && (keeps || d.Part == wire.Deposit_NODES) {
+				due.Parts = append(due.Parts, s.forHolderOf(h.bases[d.Part]))
 			}
 		}
-		if len(due) > 0 && !h.sending {
+		if len(due.Parts) > 0 && !h.sending {
 			e.deliver(n, h, due)
 		}
 	}
 }
 
 // deliver leaves a failure to the next review.
-func (e *Escrow) deliver(n *node, h *holding, due []*wire.Deposit) {
+func (e *Escrow) deliver(n *node, h *holding, due *wire.Deposits) {
 	h.sending = true
-	op := &wire.AdminOp{Kind: &wire.AdminOp_KeepDeposits{KeepDeposits: &wire.Deposits{Parts: due, ToStore: n.identity().Store}}}
+	op := &wire.AdminOp{Kind: &wire.AdminOp_KeepDeposits{KeepDeposits: due}}
 	e.out.send(n.identity().Address, op, func(_ time.Duration, result *wire.AdminResult) {
 		h.sending, h.failed = false, !succeeded(result)
 		if h.failed {
 			n.behind = n.behind || result != nil // it may hold a later version
+			clear(h.bases[:])                    // or another base
 			return
 		}
-		for _, d := range due {
-			h.versions[d.Part] = d.Version
+		for _, d := range due.Parts {
+			h.versions[d.Part], h.bases[d.Part] = d.Version, d.BaseId
 		}
+		h.proven = h.proven || due.RenewedIn != 0
 		e.unsent, e.outdated = true, e.outdated || len(e.record.Keepers.Former) > 0
 		e.advanced()
 	})

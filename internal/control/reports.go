@@ -1,0 +1,104 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/control/client"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+)
+
+// After an election every node reports in full, which is seconds of work in a large cluster.
+const (
+	// maxFullReports is how many of those may ask for the controller at once, so that no other call waits behind thousands.
+	// With only one, they would get next to no turns while hundreds of other calls wait too.
+	maxFullReports = 16
+	// putOffAfter is how long the others wait. Much longer, and their nodes would send them to the other processes too, and in the end seem silent.
+	putOffAfter = 200 * time.Millisecond
+)
+
+// takeReport calls f in the report's turn. A full one that is put off is made a brief one, and must be asked for again.
+func (l *leader) takeReport(ctx context.Context, report *wire.NodeReport, f func(*controller.Controller, time.Duration)) (putOff bool, _ error) {
+	if report.Full {
+		select {
+		case l.fullReports <- struct{}{}:
+			defer func() { <-l.fullReports }()
+		case <-time.After(putOffAfter):
+			putOff, report.Full, report.Led = true, false, nil
+		}
+	}
+	return putOff, l.unlessGone(ctx, l.with, f)
+}
+
+// Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
+func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if report.GetNode().GetAddress() == "" {
+		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
+	}
+	if s.tooOld(report.Node.Address, report.Levels) {
+		return &wire.NodeReportAck{Level: uint32(s.level.Level())}, nil
+	}
+	l.sender.heard(report.Node)
+	ack, voters := new(wire.NodeReportAck), 0
+	heard := l.sender.hearWay(report.Node.Address, relayedBy(ctx))
+	switch heard {
+	case heardInVain:
+		hint(ctx, client.Self)
+		return nil, status.Errorf(codes.FailedPrecondition, "control can't call this node at %s: check the firewall, and --advertise", report.Node.Address)
+	case heardOnce:
+		ack.Ops = l.sender.collect(report.Node.Address)
+		l.sender.patcher.Abridge(report, ack)
+	}
+	admitted := false
+	putOff, dropped := l.takeReport(ctx, report, func(st *controller.Controller, now time.Duration) {
+		if admitted, err = st.Escrow.Admit(now, report); !admitted {
+			return
+		}
+		ack.WantFull, ack.LostStores = st.Report(now, report) || heard == heardTwice, l.lost
+		controller.TellOfLinks(st, report.Node.Address, ack)
+		ack.Replicated = st.Replicated(now, report.Node.Address)
+		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
+		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.SpareStores().EarlierStoresUnneeded(now, report.Node)
+		voters = st.NodesInService()
+		ack.Nodes = st.NodeListFor(report)
+	})
+	if dropped != nil { // the node will say it all again
+		return nil, dropped
+	}
+	if !admitted {
+		return &wire.NodeReportAck{WantFull: true, RefillsToBegin: true}, err // it may have lost its disk, so it must not call itself ready yet
+	}
+	ack.WantFull = ack.WantFull || putOff
+	ack.Level = uint32(s.level.Level())
+	s.time.hearNode(report, voters, ack)
+	s.metrics.reports.Inc()
+	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
+	return ack, nil
+}
+
+// ReportMember doesn't wait for a commit either.
+func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.ClusterLevel, error) {
+	if report.GetMember().GetRole() == wire.Process_ROUTER {
+		defer s.member.Routers.Hear(report.GetMember().GetAddress())()
+	}
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if report.GetMember().GetAddress() == "" {
+		return nil, status.Error(codes.InvalidArgument, "a report must name its sender")
+	}
+	answer := &wire.ClusterLevel{Level: uint32(s.level.Level())}
+	if s.tooOld(report.Member.Address, report.Member.Levels) {
+		return answer, nil
+	}
+	return answer, l.unlessGone(ctx, l.with, func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
+}
