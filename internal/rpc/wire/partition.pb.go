@@ -275,6 +275,7 @@ type Merge struct {
 	LeftGeneration  uint64 `protobuf:"varint,3,opt,name=left_generation,json=leftGeneration,proto3" json:"left_generation,omitempty"`
 	RightGeneration uint64 `protobuf:"varint,4,opt,name=right_generation,json=rightGeneration,proto3" json:"right_generation,omitempty"`
 	Reason          string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Era             uint64 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"` // of the history (HistorySettings), which both sides must be in
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *Merge) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Merge) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // A Reshaping is a committed entry that split a partition, or merged two. Release 0.2 gave only the terms and indexes of splits.
@@ -3384,13 +3392,14 @@ const file_partition_proto_rawDesc = "" +
 	"\x05slice\x18\n" +
 	" \x01(\x01R\x05slice\x12(\n" +
 	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\x12\x18\n" +
-	"\ainvited\x18F \x03(\tR\ainvited\"\x9d\x01\n" +
+	"\ainvited\x18F \x03(\tR\ainvited\"\xaf\x01\n" +
 	"\x05Merge\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x06R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x06R\x05right\x12'\n" +
 	"\x0fleft_generation\x18\x03 \x01(\x04R\x0eleftGeneration\x12)\n" +
 	"\x10right_generation\x18\x04 \x01(\x04R\x0frightGeneration\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xde\x01\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x10\n" +
+	"\x03era\x18\x06 \x01(\x04R\x03era\"\xde\x01\n" +
 	"\tReshaping\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
