@@ -21,6 +21,9 @@
 //     to be, as on a store that was away, it gets a snapshot of the joined partition.
 //   - A replica that hears that it has been merged stays until the left one beside it has caught up.
 //
+// Both sides must be in the same era of their table's history. A side that has left the planned one ends its
+// generation in place of its PREPARE or FREEZE, and one that is prepared can't leave it (package replica).
+//
 // journal/merges.md has the argument, and the designs that lost.
 package merge
 

@@ -41,6 +41,9 @@ func (s *stateMachine) applyCommand(batch store.ReadWriter, cmd *wire.Command) (
 			st.UnsettledAt = 0
 		}
 	case *wire.Command_Settings:
+		if m := st.Desc.Merge; m != nil && m.Era != kind.Settings.History.GetEra() { // control sends them again, to the joined partition
+			return false
+		}
 		if kind.Settings.Version > st.Settings.Version {
 			st.Settings = kind.Settings
 		}
@@ -74,7 +77,10 @@ func (s *stateMachine) applyMerge(batch store.ReadWriter, cmd *wire.Command) boo
 	}
 	partition.Apply(batch, st, cmd)
 	if step.Step != wire.MergeCommand_COMMIT {
-		st.Desc = merge.After(step, st.Desc, nil)
+		// A side leaves an era only once its own locks are gone, so the other must not take it along. Ending the generation calls the merge off.
+		if st.Desc = merge.After(step, st.Desc, nil); step.Merge.Era != st.Settings.History.GetEra() {
+			st.Desc.Merge = nil
+		}
 		return true
 	}
 	right := s.owner.Frozen(step.Merge)

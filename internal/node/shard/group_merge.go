@@ -45,7 +45,11 @@ func (m *merger) begin(order *wire.MergeOrder) error {
 		return errors.New("the next partition has changed")
 	case !g.replica.AsLeader().Healthy():
 		return errors.New("one of the partition's replicas is down or behind")
-	case !g.lead.merge(&wire.MergeCommand{Step: wire.MergeCommand_PREPARE, Merge: plan}):
+	}
+	if plan.Era = g.replica.State().Settings.History.GetEra(); plan.Era != next.replica.State().Settings.History.GetEra() {
+		return errors.New("the table's stream is changing")
+	}
+	if !g.lead.merge(&wire.MergeCommand{Step: wire.MergeCommand_PREPARE, Merge: plan}) {
 		return errors.New("the partition is in the middle of another change")
 	}
 	return nil

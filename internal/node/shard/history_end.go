@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
-	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -15,7 +14,7 @@ const endPatience = time.Second
 // is acknowledged before its locked items are written, and one that was acknowledged before its stream was disabled must be in it whole.
 func (c adminCall) configure(g *group, settings *wire.Settings) {
 	st, cmd := g.replica.State(), &wire.Command{Kind: &wire.Command_Settings{Settings: settings}}
-	if !partition.Files(st) || settings.History.GetShards() > 0 || settings.Deleted {
+	if st.Settings.History.GetShards() == 0 || settings.History.GetShards() > 0 || settings.Deleted {
 		c.log(g, cmd)
 		return
 	}
