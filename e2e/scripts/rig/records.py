@@ -38,7 +38,7 @@ class Stream:
     @classmethod
     def enable(cls, c, table, view=VIEWS[0]):
         asked = time.time()
-        c.call("UpdateTable", _t=120, TableName=table, StreamSpecification=specification(view))
+        until(lambda: c.call("UpdateTable", _t=120, TableName=table, StreamSpecification=specification(view)))  # an old catalog may think the last one is still DISABLING
         return cls(c, table, asked)
 
     def disable(s):
@@ -206,6 +206,7 @@ class Ledger:
         if len({r["eventID"] for r in consumer.records}) < len(consumer.records): wrong.append("two records have one eventID")
         for r in consumer.records:
             d = r["dynamodb"]
+            if not T0 - 2 < d["ApproximateCreationDateTime"] < time.time() + 1: wrong.append(f"a wrong date: {d}"[:300])
             by_key[d["Keys"]["pk"]["S"]].append((r["eventName"], d.get("OldImage"), d.get("NewImage"), "userIdentity" in r))
         if PLANT: plant(max(by_key.values(), key=len))
         for key in {k for t, k in s.changes if t == stream.table} | set(by_key):
