@@ -71,7 +71,8 @@ wrong answers don't suffer from that. Latencies do.
 - [storage](storage.md): one Pebble, and a disk that misbehaves
 - [ring](ring.md): a log of our own, and why a crash still loses only a suffix
 - [separated-values](separated-values.md): writing each byte 8 times, not 28
-- [history-on-disk](history-on-disk.md): a history of changes needs its own tree, since a deeper one halves refills
+- [keeping-a-history](keeping-a-history.md): partitions' timestamps, commit times, patches, trimming by two clocks, and room
+- [history-on-disk](history-on-disk.md): a history of changes gets files of its own in the items' tree, since a deeper tree halves refills
 - [reading-streams](reading-streams.md): eras, the merge across partitions, a transaction that outlived its stream, and what greedy consumers cost
 - [background-work](background-work.md): one budget for censuses, snapshots, backups and large writes (H37)
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread

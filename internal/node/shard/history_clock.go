@@ -24,7 +24,7 @@ func date(g *group, commands ...*wire.Command) {
 	for _, cmd := range commands {
 		if partition.NeedsDate(g.replica.State(), cmd) && g.s.host.Level().Allows(level.History) {
 			if dateUs == 0 {
-				dateUs = dateOf(g.s.host, g.replica.State())
+				dateUs = dateOf(g.s.host, g.applied())
 			}
 			cmd.LeastUs = dateUs
 		}
@@ -32,12 +32,9 @@ func date(g *group, commands ...*wire.Command) {
 }
 
 // dateOf returns the group's best guess, in microseconds. Timestamps never fall, so a wild one would stay, and the guess is held near
-// a date that has surely passed. While none is known, the last timestamp stands in for one.
-func dateOf(h *host, st *wire.PartitionState) uint64 {
-	ms, passed := h.wallClock(st.Desc), h.passedDate(st.Desc)
-	if passed == 0 {
-		passed = int64(st.TimestampUs / 1000)
-	}
+// a date that has surely passed, if one is known.
+func dateOf(h *host, desc *wire.Descriptor) uint64 {
+	ms, passed := h.wallClock(desc), h.passedDate(desc)
 	if passed != 0 {
 		ms = min(max(ms, passed), passed+partition.MaxDateLeadMs)
 	}
