@@ -56,9 +56,18 @@ These were reasoned, and only the last was built. The limit for one table is 16 
 
 It sees every row that any replica files or trims, and every answer of any node (`lab/sim/history_watch.go`). Some seeds of the families with transactions, combined writes, expiry and constant reshaping keep records for 6 s, with readers that stall, clocks that run ahead and disks that are short of room.
 
-PLANTED
+| planted bug | the promise that it breaks | seeds that caught it, of 8 |
+|---|---|--:|
+| `tick-is-not-logged` | no record is filed at or below a clock that was reported | 2 |
+| `trim-takes-younger-rows` | no record is dropped within its retention, or without a reader being told | 8 |
+| `trim-leaves-no-mark` | the same | 8 |
+| `history-counted-again` | a history refuses no write while the disks have room | 7 |
+| `commit-without-its-time` | a transaction has one commit time, and an item's never fall | 2, which are all that have transactions |
+| `merge-keeps-the-earlier-clock` | the same | 3 |
 
-Two first attempts were missed. A merge that kept the earlier clock went unseen while dates alone kept timestamps in order, which is why readers now push clocks ahead, and that is what found the fault in trimming. A split that doubled the count of bytes is still missed, since volumes expire before it has grown enough. A unit test has it.
+Two first attempts were missed. A merge that kept the earlier clock went unseen while dates alone kept timestamps in order, which is why readers now push clocks ahead, and that is what found the fault in trimming. A split that doubled the count of bytes was missed too, and we took it that volumes expire before it has grown enough. A unit test has it.
+
+The simulation has no salvage, and its disks don't really fill. Tests of the shard cover salvage, and one on real processes fills three small disks with a stream.
 
 ## What is left
 

@@ -123,11 +123,30 @@ func TestDeletingMakesRoomOnFullDisks(t *testing.T) {
 	Verdict(t, rig)
 }
 
+// The same few items are written again and again, so it is their records that fill the disks.
+func TestAStreamThatFillsTheDisksStopsOnlyItsOwnTable(t *testing.T) {
+	atFullSize(t)
+	rig := startOnDisks(t, []int{256, 256, 256}, "--reserve", "64")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*Patience)
+	defer cancel()
+	h := hoard{rig: rig, table: "hoard", keys: 8, full: "stream is filling"}
+	Check(t, rig.Operator.CreateTable(ctx, client.Table{Name: h.table, ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 1, Fixed: true, Stream: true, StreamShards: 1}))
+	written, err := h.fill(ctx, 0)
+	Check(t, err)
+	t.Logf("the stream was stopped after %d writes", written)
+	Check(t, EveryRouterWrites(ctx, rig))
+	Check(t, h.remove(ctx, h.keys))
+	Check(t, workload.Until(ctx, func() error { return rig.Operator.DisableStream(ctx, h.table) }))
+	Check(t, workload.Until(ctx, hoarder(rig, 1)))
+	Verdict(t, rig)
+}
+
 // A hoard is a table of large items that don't compress.
 type hoard struct {
 	rig   *torture.Rig
 	table string
-	keys  int // if not zero, so many items are written again and again
+	keys  int    // if not zero, so many items are written again and again
+	full  string // what a refusal says once it has filled them, if not the usual
 }
 
 // fill writes at least so many items, and goes on until it has been told for a while that the disks are full.
@@ -141,7 +160,7 @@ func (h hoard) fill(ctx context.Context, atLeast int) (items int, err error) {
 		h.rig.Operator.Send(client.Request{Target: client.Dynamo + "PutItem", Body: []byte(body)}, &a)
 		if err = a.Err(); err == nil {
 			items, taken = items+1, time.Now()
-		} else if items >= atLeast && time.Since(taken) > settled && a.Outcome == client.Busy && strings.Contains(err.Error(), "are full") {
+		} else if items >= atLeast && time.Since(taken) > settled && a.Outcome == client.Busy && strings.Contains(err.Error(), cmp.Or(h.full, "are full")) {
 			return items, nil
 		} else {
 			wait.For(ctx, 50*time.Millisecond)
