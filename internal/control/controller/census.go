@@ -8,10 +8,10 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// censusPart is how many partitions Census.Count looks at, which takes a few milliseconds.
+// censusPart is how many tables and partitions Census.Count looks at, which takes a few milliseconds.
 const censusPart = 2000
 
-// A Census counts the cluster's tables and partitions, and those that are in trouble. In a large cluster that takes
+// A Census counts the cluster's tables and partitions, and those that are in trouble. In a large cluster that can take
 // too long to keep other calls waiting, so they may come between its parts. Each table is counted as it is at one moment.
 type Census struct {
 	controller *Controller
@@ -19,14 +19,9 @@ type Census struct {
 
 	tables, indexes uint32
 	health          health
-	inOneZone       uint32
-	withTwo         uint32            // replicas
 	down            map[string]uint32 // leaderless partitions, by table
-
-	uncompared, disputed uint32 // partitions
-	disputedTables       []string
-
-	streams []*wire.StreamStatus
+	disputedTables  []string
+	streams         []*wire.StreamStatus
 }
 
 // NewCensus begins one, of the tables that there are now.
@@ -36,41 +31,38 @@ func NewCensus(s *Controller) *Census {
 
 // Count takes the next part, and reports whether more is left.
 func (c *Census) Count(now time.Duration) (more bool) {
-	for enough := c.health.all + censusPart; len(c.left) > 0 && c.health.all < enough; c.left = c.left[1:] {
+	healthOf := c.controller.health.at(now)
+	for work := uint32(0); len(c.left) > 0 && work < censusPart; c.left = c.left[1:] {
 		if t := c.left[0]; c.controller.tables.holds(t) {
-			c.add(now, t)
+			h, looked := healthOf(t)
+			c.add(t, h)
+			work += 1 + looked
 		}
 	}
 	return len(c.left) > 0
 }
 
-func (c *Census) add(now time.Duration, t *table) {
+func (c *Census) add(t *table, h health) {
 	if c.indexes += uint32(len(t.Table.Indexes) + len(t.Table.GlobalIndexes)); !t.Table.Hidden() {
 		c.tables++
-	}
-	for p := range t.all() {
-		if c.controller.nodes.majorityInOneZone(p.route.Desc) {
-			c.inOneZone++
-		}
-		if c.controller.nodes.hasLostMember(now, p) && c.controller.nodes.led(now, p) {
-			c.withTwo++
-		}
-		if p.uncompared && t.takesRequests() {
-			c.uncompared++
-		}
-		if p.hasDisputes && t.takesRequests() {
-			c.disputed, c.disputedTables = c.disputed+1, append(c.disputedTables, t.Table.Name)
-		}
 	}
 	if t.Table.Streams.Latest() != nil {
 		c.streams = append(c.streams, t.streamStatus(c.controller.processes.lags))
 	}
-	h := c.controller.health(now, t)
 	c.health.all += h.all
 	c.health.unhealthy += h.unhealthy
 	c.health.leaderless += h.leaderless
+	c.health.inOneZone += h.inOneZone
+	c.health.withTwo += h.withTwo
 	if h.down > 0 {
 		c.down[t.Table.Name] = h.down
+	}
+	if !t.takesRequests() {
+		return
+	}
+	c.health.uncompared += h.uncompared
+	if c.health.disputed += h.disputed; h.disputed > 0 {
+		c.disputedTables = append(c.disputedTables, t.Table.Name)
 	}
 }
 
@@ -83,13 +75,13 @@ func (c *Census) Status(now time.Duration) *wire.ClusterStatus {
 	status.Tables, status.Indexes = c.tables, c.indexes
 	status.Partitions, status.UnhealthyPartitions, status.LeaderlessPartitions = c.health.all, c.health.unhealthy, c.health.leaderless
 	if status.Zones = s.nodes.zones(); status.Zones >= zonesForSafety {
-		status.PartitionsInOneZone = c.inOneZone
+		status.PartitionsInOneZone = c.health.inOneZone
 	}
-	if c.withTwo > 0 {
-		status.Repairs = s.nodes.describeRepairs(now, c.withTwo)
+	if c.health.withTwo > 0 {
+		status.Repairs = s.nodes.describeRepairs(now, c.health.withTwo)
 	}
-	status.UncomparedPartitions, status.DisputedPartitions = c.uncompared, c.disputed
-	disputed := slices.Compact(slices.Sorted(slices.Values(c.disputedTables)))
+	status.UncomparedPartitions, status.DisputedPartitions = c.health.uncompared, c.health.disputed
+	disputed := slices.Sorted(slices.Values(c.disputedTables))
 	status.DisputedTables = disputed[:min(len(disputed), statusTop)]
 	for _, stream := range c.streams {
 		status.StreamBytes += stream.Bytes
