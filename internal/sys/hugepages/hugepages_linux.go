@@ -26,8 +26,8 @@ const (
 	size = 2 << 20
 	// A page is collapsed once no more than this part of it is missing, which bounds the memory that is wasted.
 	missingShare = 8
-	// lookEvery is how often it asks whether the process has touched new memory.
-	lookEvery = time.Second
+	// It asks so often whether the process has touched so many huge pages' worth of new memory.
+	lookEvery, grownBy = time.Second, 2
 	// After a search of its memory, it rests so many times as long. That matters with a cache of many gigabytes.
 	restRatio = 200
 )
@@ -40,7 +40,7 @@ func Keep(ctx context.Context) {
 	var c collapser
 	for faults, rest := int64(0), lookEvery; wait.For(ctx, rest); {
 		var usage unix.Rusage
-		if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || usage.Minflt-faults < int64(smallPages/missingShare) {
+		if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || usage.Minflt-faults < int64(grownBy*smallPages) {
 			continue
 		}
 		began := time.Now()
