@@ -136,6 +136,9 @@ wrong answers don't suffer from that. Latencies do.
 - [event-loops](event-loops.md): streams, shards' turns and quick jobs on the thread that a packet woke
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
+- [naps](naps.md): why threads that wait in the kernel had slowed a storm of retries, and their return
+- [huge-pages](huge-pages.md): collapsing memory afterwards, so that no request waits for the kernel to compact it
+- [gathered-writes](gathered-writes.md): an ordered layer before Pebble, the smaller savings on nodes, and where the time still goes
 - [cheaper-nodes](cheaper-nodes.md): threads that nap in the kernel, what else was tried, and a slow machine that starved its own requests
 - [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
 - [the full size, with cells](full-size.md): 600 nodes and 200 routers on separate machines

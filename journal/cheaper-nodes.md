@@ -58,7 +58,7 @@ Three builds then ran tournaments in turn, with three openings on each of the se
 | **`173d50aa` with naps off** | 1.49, 1.51, 1.49 | 4.36, 4.73, 4.06 | 55, 88, 55 | 1.34, 1.05, 1.24 | 55, 57, 56 |
 
 The ratios' intervals overlap, and the host withheld some CPU. But under `retries` naps were worse in all three pairs, in the calm's p99, the surge's and the hot keys' wait. We did not find out why. One guess is that a goroutine stays queued behind a thread that naps.
-Bystanders come before a fifth of the CPU at light load, which a full machine didn't gain anyway. So naps are now [a patch](../experiments/naps/naps.patch). The alarm and the forgiveness stay.
+Bystanders come before a fifth of the CPU at light load, which a full machine didn't gain anyway. So naps were taken out, [until the cause was found](naps.md). The alarm and the forgiveness stay.
 
 ## What was tried and left
 
