@@ -46,6 +46,7 @@ type Peak struct {
 	Skew       float64       `group:"The traffic" help:"A key's share of requests is 1/rank^skew." default:"0.99"`
 	ItemSize   int           `group:"The traffic" help:"Size of an item in bytes." default:"256"`
 	Reads      float64       `group:"The traffic" help:"Share of strong reads; the rest are puts." default:"0.7"`
+	Updates    bool          `group:"The traffic" help:"Send conditional updates in place of those puts."`
 	Tables     int           `group:"The traffic" help:"Tables, each with its part of the items and callers." default:"1"`
 	Partitions int           `group:"The traffic" help:"Partitions of each." default:"12"`
 	Flags      `embed:"" json:"-"`
@@ -110,7 +111,7 @@ func (b *Peak) plan(r *rig, part string, run int) *trial {
 		table := client.Table{Name: r.tableName(fmt.Sprint(part, i)), ReadBudget: peakBudget, WriteBudget: peakBudget, Partitions: b.Partitions, Fixed: true}
 		stream := load.Stream{
 			Name: part, Table: i, Keys: sequence(0, b.Keys/b.Tables), Skew: b.Skew,
-			Sizes: []int{b.ItemSize}, Reads: b.Reads, Callers: max(1, b.Callers/b.Tables),
+			Sizes: []int{b.ItemSize}, Reads: b.Reads, Updates: b.Updates, Callers: max(1, b.Callers/b.Tables),
 		}
 		switch part {
 		case paced:
@@ -169,6 +170,9 @@ func speedsOf(trials []*trial, part string) (speeds []speed) {
 func (b *Peak) judge(r *report.Report, trials []*trial) {
 	r.Describe("%v items of %v bytes in %v table(s), skew %v, %v%% strong reads. %v runs of %v each.", b.Keys, b.ItemSize, b.Tables, b.Skew, 100*b.Reads, b.Runs, b.Duration)
 	r.Describe("peak: %v callers. rate: open loop at %v a second. refusal: the same callers on one key of a tiny table, counting refusals.", b.Callers, b.Rate)
+	if b.Updates {
+		r.Describe("Each write is an update, with four clauses and a condition.")
+	}
 	roles := slices.Sorted(maps.Keys(trials[0].Used))
 	roles = slices.DeleteFunc(roles, func(role string) bool { return role == strangers })
 	r.Table("Each run (CPU is user and system time for each answer; \"all\" leaves out the generators)",

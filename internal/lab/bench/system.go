@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
@@ -105,7 +106,17 @@ func attach(target load.Target, ceiling int) *System {
 }
 
 func attachManifest(m cluster.Manifest) *System {
-	system := attach(load.Target{Endpoints: m.Endpoints(), AccessKey: m.AccessKey, SecretKey: m.SecretKey}, m.Ceiling)
+	var endpoints []string
+	for _, p := range m.Processes {
+		if p.Role != cluster.Router {
+			continue
+		}
+		if slices.ContainsFunc(p.Argv, func(arg string) bool { return strings.HasPrefix(arg, "--tls-cert") }) {
+			p.Address = "https://" + p.Address
+		}
+		endpoints = append(endpoints, p.Address)
+	}
+	system := attach(load.Target{Endpoints: endpoints, AccessKey: m.AccessKey, SecretKey: m.SecretKey}, m.Ceiling)
 	counts := map[cluster.Role]int{}
 	for _, p := range m.Processes {
 		counts[p.Role]++

@@ -111,7 +111,11 @@ func encode(b []byte, r *Request) (target string, body []byte) {
 	case EventualRead:
 		target, b = client.Dynamo+"GetItem", append(b, `"Key":{`...)
 	case Write, Score:
-		target, b = client.Dynamo+"PutItem", appendAttributes(append(b, `"Item":{`...), r)
+		if r.Updates {
+			b = appendUpdate(b, r)
+		} else {
+			target, b = client.Dynamo+"PutItem", appendAttributes(append(b, `"Item":{`...), r)
+		}
 	case Join:
 		b = appendJoin(b, r)
 	case Touch:
@@ -137,6 +141,14 @@ func appendAttributes(b []byte, r *Request) []byte {
 		b = append(b, `,{"NULL":true}`...)
 	}
 	return append(b, `]},`...)
+}
+
+// appendUpdate writes all but the key of an update that replaces the item's data, under a condition that holds.
+func appendUpdate(b []byte, r *Request) []byte {
+	b = append(b, `"UpdateExpression":"SET #d = :data, best = if_not_exists(best, :points) ADD games :one, score :points",`+
+		`"ConditionExpression":"attribute_exists(pk) AND (attribute_not_exists(games) OR games >= :one)","ExpressionAttributeNames":{"#d":"data"},`+
+		`"ExpressionAttributeValues":{":one":{"N":"1"},":points":{"N":"25"},":data":{"S":"`...)
+	return append(append(b, r.Value...), `"}},"Key":{`...)
 }
 
 // appendCostlyCondition writes a condition that holds, but only once every term has been evaluated.

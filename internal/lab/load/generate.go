@@ -328,7 +328,7 @@ func (w *worker) compose(s *Sample, size int) *Request {
 	*r = Request{
 		Kind: s.Kind, Endpoint: rand.IntN(cmp.Or(w.dealer.Routers, len(w.Target.Endpoints))), Table: w.Plan.Tables[s.Table],
 		Key: appendKeyName(r.Key[:0], s.Key), Value: r.Value[:0], ID: r.ID[:0], List: w.dealer.List, Timed: w.dealer.Protected,
-		Version: s.Version, Sorted: w.Plan.Sorted,
+		Version: s.Version, Sorted: w.Plan.Sorted, Updates: w.dealer.Updates,
 	}
 	s.Router = uint8(r.Endpoint)
 	if s.Kind.Writes() {

@@ -60,6 +60,9 @@ type Stream struct {
 	Rest  Kind    // what the other requests are, if not Write
 	List  int     // so many NULLs, in a list, are part of each item
 
+	// With Updates, a Write is sent as a game would: an update of the item, which must exist, with a few clauses and a condition.
+	Updates bool
+
 	// If Boards isn't zero, each item also has the keys of a global index: a board, which is one of so many, and a score, which every write changes.
 	FirstBoard, Boards uint32
 

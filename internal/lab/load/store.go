@@ -40,6 +40,7 @@ type Request struct {
 	Sorted         bool     // as in Plan
 	IndexKeys      []byte   // more attributes, as JSON, each followed by a comma
 	List           int      // as in Stream
+	Updates        bool     // likewise
 	Timed          bool     // ask where the time goes
 }
 
