@@ -41,6 +41,9 @@ func keptFor(meta *wire.Table) time.Duration {
 	return time.Duration(cmp.Or(hours, defaultStreamHours)) * time.Hour
 }
 
+// imagesFor has the views that can do with fewer than both. An old image is kept as a patch to the new.
+var imagesFor = map[wire.Stream_View]wire.Images{wire.Stream_KEYS_ONLY: wire.Images_NO_IMAGES, wire.Stream_NEW_IMAGE: wire.Images_ONLY_NEW_IMAGES}
+
 // historySettings returns what the table's partitions must know of its streams.
 func historySettings(meta *wire.Table) *wire.HistorySettings {
 	s := meta.Streams
@@ -52,7 +55,7 @@ func historySettings(meta *wire.Table) *wire.HistorySettings {
 		settings.OldestEra = s.All[0].Eras[0].Id
 	}
 	if enabled := s.Enabled(); enabled != nil {
-		settings.Shards = enabled.LastEra().Shards
+		settings.Shards, settings.Images = enabled.LastEra().Shards, imagesFor[enabled.View]
 	}
 	return settings
 }
@@ -91,6 +94,8 @@ func (ss *streams) apply(now time.Duration, change *wire.StreamChange, t *table,
 	switch enabled := meta.Streams.Enabled(); {
 	case change.Enable && enabled != nil:
 		return invalid("Table already has an enabled stream: TableName: %s", meta.Name)
+	case change.Enable && meta.Streams.Latest().GetStatus() == wire.Stream_DISABLING: // or a partition might skip to the new one, with a transaction that belongs in the old
+		return status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: the last stream of table %s is still being disabled", meta.Name)
 	case change.Enable && len(meta.Streams.GetAll()) >= maxStreams:
 		return status.Errorf(codes.ResourceExhausted, "a table may have at most %d streams, and a disabled one counts for as long as its records are kept", maxStreams)
 	case change.Enable:

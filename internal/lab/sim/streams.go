@@ -23,7 +23,7 @@ const streamedSeeds = 900_000
 func hasStreams(seed uint64) bool { return seed%1_000_000 >= streamedSeeds }
 
 const (
-	fickleTable, growingTable = "tight", "growing"
+	growingTable = "growing"
 	// The growing table's budget doubles up to this, and its shards with it.
 	grownBudget = 240
 )
@@ -69,16 +69,20 @@ func (control *control) addStreams() *consumers {
 	w.history.Budgets[growingTable] = history.Budget{Read: grownBudget, Write: grownBudget}
 	w.clients.crowd(growing, keysPerTable, 20, []history.Kind{history.Append, history.Append, history.Put, history.Delete})
 	for _, t := range w.control.tables {
-		t.spec.Streams = &wire.Streams{All: []*wire.Stream{{}}}
+		t.spec.Streams = &wire.Streams{All: []*wire.Stream{{View: wire.Stream_NEW_AND_OLD_IMAGES}}}
 		if n := c.rng.IntN(4); n > 0 && t != growing {
 			t.spec.Tags[wire.StreamShardsTag] = fmt.Sprint(n)
 		}
 	}
 	c.repeat(100*ms, func() bool { c.discover(); return !c.closing })
 	c.repeat(300*ms, func() bool { c.dropIn(); return w.now < faultsEnd })
-	c.repeat(3*time.Second, func() bool {
-		if t := w.control.named(fickleTable); t.active && w.now < faultsEnd {
-			c.turn(t, c.rng.IntN(3) > 0)
+	fickle, flicks := w.control.named("tight"), 3*time.Second
+	if w.bank != nil { // so that streams end amid transactions
+		fickle, flicks = w.control.named("players"), 500*ms
+	}
+	c.repeat(flicks, func() bool {
+		if fickle.active && w.now < faultsEnd {
+			c.turn(fickle, c.rng.IntN(3) > 0)
 		}
 		return w.now < faultsEnd
 	})
@@ -108,7 +112,7 @@ func (c *consumers) update(update *wire.TableUpdate) (made bool) {
 
 // turn enables a table's stream, or disables it. That is refused if it is so already.
 func (c *consumers) turn(t *table, on bool) {
-	if c.discover(); c.update(&wire.TableUpdate{Name: t.name, Stream: &wire.StreamChange{Enable: on}}) && !on {
+	if c.discover(); c.update(&wire.TableUpdate{Name: t.name, Stream: &wire.StreamChange{Enable: on, View: wire.Stream_NEW_AND_OLD_IMAGES}}) && !on {
 		for _, s := range c.streams {
 			if s.table == t && s.to < 0 {
 				s.to = c.w.now

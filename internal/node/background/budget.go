@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// A Kind of work gets an equal share of the budget, while it has any to do.
+// A Kind of work gets a share of the budget, while it has any to do. Shares are equal, except during a repair.
 type Kind int
 
 const (
@@ -40,6 +40,10 @@ const (
 	workCredit, writeCredit = 10 * time.Millisecond, 250 * time.Millisecond
 	// A write is made on three nodes, and only its leader is charged.
 	replicas = 3
+	// During a repair, each direction of snapshots gets so many times the share of another kind.
+	repairWeight = 4
+	// The rate swings, so it must reach so many times the pace that is due for its mean to keep up.
+	headroom = 1.25
 )
 
 // A Budget is one node's. It is safe for concurrent use. A nil Budget limits nothing.
@@ -50,10 +54,12 @@ type Budget struct {
 	rate   float64
 
 	repairUntil time.Duration
+	duePace     float64 // bytes a second, in each direction, at which repairs meet their deadline
 
 	began         time.Duration // the period
 	spent         float64       // bytes, in it
 	used          float64       // bytes a second, in the last few
+	lastBusy      time.Duration // when that was last above the floor
 	reads, writes latencies
 }
 
@@ -85,6 +91,13 @@ func (b *Budget) Repairing(now time.Duration) {
 	b.repairUntil = now + time.Second
 }
 
+// SetDuePace takes the bytes a second that repairs must keep up, in each direction, to meet their deadline.
+func (b *Budget) SetDuePace(pace float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.duePace = pace
+}
+
 // Hurry says that clients do wait for some of the work: a partition can commit nothing until it ends. Only an operator's limits then hold it back.
 func (b *Budget) Hurry(now time.Duration) {
 	b.mu.Lock()
@@ -109,14 +122,36 @@ func (b *Budget) AdmitWrite(now time.Duration, bytes int) bool {
 	return true
 }
 
-func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Duration) {
-	sharing := 1.0
+func (b *Budget) weight(now time.Duration, kind Kind) float64 {
+	if now < b.repairUntil && (kind == SendingSnapshots || kind == ReceivingSnapshots) {
+		return repairWeight
+	}
+	return 1
+}
+
+// share returns the bytes a second that a kind would get, beside those that are now at work.
+func (b *Budget) share(now time.Duration, kind Kind) float64 {
+	all := 0.0
 	for other, paidAt := range b.paidAt {
-		if Kind(other) != kind && paidAt > now-workCredit {
-			sharing++
+		if Kind(other) == kind || paidAt > now-workCredit {
+			all += b.weight(now, Kind(other))
 		}
 	}
-	rate := min(b.rate/sharing, cmp.Or(b.limits[kind], ceiling))
+	return b.rate * b.weight(now, kind) / all
+}
+
+func (b *Budget) tolerance(now time.Duration) tolerance {
+	switch {
+	case now >= b.repairUntil:
+		return usualTolerance
+	case headroom*b.duePace > max(b.share(now, SendingSnapshots), b.share(now, ReceivingSnapshots)):
+		return overdueTolerance
+	}
+	return repairTolerance
+}
+
+func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Duration) {
+	rate := min(b.share(now, kind), cmp.Or(b.limits[kind], ceiling))
 	b.paidAt[kind] = max(b.paidAt[kind], now-credit) + time.Duration(float64(bytes)/rate*float64(time.Second))
 	b.spent += float64(bytes)
 }
@@ -128,14 +163,10 @@ func (b *Budget) Served(now, took time.Duration, write bool) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	factor := lateFactor
-	if now < b.repairUntil {
-		factor = repairFactor
-	}
 	if write {
-		b.writes.add(took, factor)
+		b.writes.add(took, b.tolerance(now))
 	} else {
-		b.reads.add(took, factor)
+		b.reads.add(took, b.tolerance(now))
 	}
 	b.adjust(now)
 }
@@ -169,7 +200,10 @@ func (b *Budget) adjust(now time.Duration) {
 
 	// Work that is at the floor or below can't give way. So what requests take then is what they take without it.
 	const lumpiness = 1.25
-	innocent := b.used < lumpiness*floor
+	if b.used >= lumpiness*floor {
+		b.lastBusy = now
+	}
+	innocent := now - b.lastBusy
 	late := b.reads.endPeriod(innocent) + b.writes.endPeriod(innocent)
 	switch change := min(max(drift*periods-late, deepestCut), steepestRise*periods); {
 	case change >= 0:

@@ -63,6 +63,9 @@ var introduced = map[Level][]string{
 
 		"Minute.omitted_by_table",
 
+		// Disks and repairs, which need no gate: nothing of them is stored, and release 0.4 does without them.
+		"NodeReport.disk_size", "NodeReport.disk_used", "NodeReportAck.due_pace", "NodeStatus.disk_size", "NodeStatus.disk_used", "ClusterStatus.repairs",
+
 		// An index's announced keys, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"FeedBatch.announced_ms", "FeedReceipt.preparation",
 
