@@ -31,7 +31,7 @@ func (m *metronome) Ready(bool) { readTimer(uintptr(m.fd)) }
 
 // BenchmarkAGoroutineBesideNaps times how late a goroutine hears from Go's own poller, soon after a sleeping loop has begun to nap.
 func BenchmarkAGoroutineBesideNaps(b *testing.B) {
-	const quiet, due = 30 * time.Millisecond, 35 * time.Millisecond
+	const quiet, due = 4 * longestNap, 6 * longestNap
 	loops, err := Start(1)
 	if err != nil {
 		b.Fatal(err)
