@@ -12,7 +12,7 @@ import (
 type metronome struct{ Socket }
 
 func startMetronome(t testing.TB, loops *Loops) *metronome {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	fd, err := newTimerFD()
 	if err != nil || !loops.retain() {
 		t.Fatal(err)
 	}

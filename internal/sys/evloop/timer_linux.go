@@ -16,7 +16,7 @@ type kernelTimer struct {
 }
 
 func newKernelTimer() (*kernelTimer, error) {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	fd, err := newTimerFD()
 	if err != nil {
 		return nil, err
 	}
@@ -25,12 +25,18 @@ func newKernelTimer() (*kernelTimer, error) {
 	return &kernelTimer{file, raw}, err
 }
 
-// set stops the timer if the time is zero.
+func newTimerFD() (int, error) {
+	return unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+}
+
 func (t *kernelTimer) set(d time.Duration) {
-	_ = t.raw.Control(func(fd uintptr) { // it fails only once closed
-		spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
-		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
-	})
+	_ = t.raw.Control(func(fd uintptr) { setTimer(fd, d) }) // it fails only once closed
+}
+
+// setTimer stops the timer if the time is zero.
+func setTimer(fd uintptr, d time.Duration) {
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }
 
 // wait returns true when the timer fires, and false once it is closed.
