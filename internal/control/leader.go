@@ -29,21 +29,23 @@ const idleAnswerEvery = client.WatchHold - 2*watchGap
 // A leader is the elected process, for one term. Calls take turns on the controller, and then wait
 // for the next commit, which carries all their changes together and proves that the term lasts.
 type leader struct {
-	ctx     context.Context // ends with the term
-	term    *catalog.Term
-	sender  *sender
-	backups *backups.Manager
-	sets    *backups.Sets
-	maps    *mapsSnapshots
-	metrics *metrics
-	level   *level.Gate // the process's, which hears of a level only once that is committed
-	wake    chan struct{}
-	surveys chan struct{} // a semaphore
+	ctx         context.Context // ends with the term
+	term        *catalog.Term
+	sender      *sender
+	backups     *backups.Manager
+	sets        *backups.Sets
+	maps        *mapsSnapshots
+	status      shared[*wire.ClusterStatus]
+	metrics     *metrics
+	level       *level.Gate // the process's, which hears of a level only once that is committed
+	wake        chan struct{}
+	surveys     chan struct{} // a semaphore
+	fullReports chan struct{} // likewise
 
 	mu             sync.Mutex
 	controller     *controller.Controller
 	now            time.Duration
-	lastTick       time.Time
+	lastTick       time.Time     // zero until the first plan has been followed, since no node can be heard before then
 	committed      chan struct{} // closed by the next commit; nil if nobody waits
 	callers        int           // who wait for it
 	changed        chan struct{} // closed when the controller's cursor has moved, and every idleAnswerEvery
@@ -72,7 +74,23 @@ func (l *leader) besidePlan(f func(s *controller.Controller, now time.Duration))
 	f(l.controller, l.tick())
 }
 
+// unlessGone gives f a turn on the controller, but drops it if its caller has given up by then. Such callers try again, and would keep control behind for good.
+func (l *leader) unlessGone(ctx context.Context, turn func(func(*controller.Controller, time.Duration)), f func(*controller.Controller, time.Duration)) (err error) {
+	turn(func(s *controller.Controller, now time.Duration) {
+		if ctx.Err() != nil {
+			l.metrics.dropped.Inc()
+			err = errDeposed
+			return
+		}
+		f(s, now)
+	})
+	return err
+}
+
 func (l *leader) tick() (now time.Duration) {
+	if l.lastTick.IsZero() {
+		return 0
+	}
 	tick := time.Now()
 	l.now, l.lastTick = l.now+min(tick.Sub(l.lastTick), longestTick), tick
 	return l.now
@@ -92,19 +110,10 @@ func (l *leader) beginPlan(p plan) {
 		l.besidePlan(func(_ *controller.Controller, now time.Duration) {
 			p.Follow(now)
 			close(l.planned)
-			l.planned = nil
+			l.planned, l.lastTick = nil, time.Now()
 		})
 		l.nudge()
 	}()
-}
-
-// census counts every partition, and lets other calls have their turns meanwhile.
-func (l *leader) census() (c *controller.Census) {
-	l.with(func(s *controller.Controller, _ time.Duration) { c = controller.NewCensus(s) })
-	for more := true; more; {
-		l.with(func(_ *controller.Controller, now time.Duration) { more = c.Count(now) })
-	}
-	return c
 }
 
 func (l *leader) nudge() { wait.Wake(l.wake) }
@@ -142,13 +151,16 @@ func (l *leader) awaitCatchUp(ctx context.Context) (err error) {
 // decideIn waits only for the commit, and takes the way to get at the controller.
 func decideIn[T any](ctx context.Context, l *leader, turn func(func(*controller.Controller, time.Duration)), f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
 	var committed chan struct{}
-	turn(func(s *controller.Controller, now time.Duration) {
+	dropped := l.unlessGone(ctx, turn, func(s *controller.Controller, now time.Duration) {
 		if answer, err = f(s, now); l.committed == nil {
 			l.committed = make(chan struct{})
 		}
 		committed = l.committed
 		l.callers++
 	})
+	if dropped != nil {
+		return answer, dropped
+	}
 	l.nudge()
 	select {
 	case <-committed:
@@ -186,8 +198,9 @@ func (l *leader) poll(ctx context.Context, limit time.Duration, reached func(*co
 	}
 }
 
-// run commits and sends what the controller has decided, until the term ends.
-func (l *leader) run(commit func(context.Context, map[string][]byte) error) error {
+// run commits and sends what the controller has decided, until the term ends. It calls serve as soon as others may use the controller.
+func (l *leader) run(commit func(context.Context, map[string][]byte) error, serve func()) error {
+	serve = sync.OnceFunc(serve)
 	ticker := time.NewTicker(controller.RetryEvery)
 	defer ticker.Stop()
 	for cursor := uint64(0); ; {
@@ -206,6 +219,7 @@ func (l *leader) run(commit func(context.Context, map[string][]byte) error) erro
 			waiting = l.takeWaiting(out.Settled, cursor != s.Cursor())
 			cursor = s.Cursor()
 		})
+		serve()
 		if err := level.Supported(out.Level); err != nil {
 			return err
 		}

@@ -71,6 +71,7 @@ type Controller struct {
 	tables        *tableSet
 	leftovers     *leftovers
 	partitions    *partitionMap
+	health        *healthCounts
 	directories   *directories
 	lifecycle     *lifecycle
 	roll          *rollCall
@@ -82,9 +83,11 @@ type Controller struct {
 	merger        *merger
 	preparations  *preparations
 	streams       *streams
+	enlargements  *enlargements
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
+	firstPlan     Plan // until the first Flush
 	nextReview    time.Duration
 	nextCensus    time.Duration
 	shortfalls    shortfalls
@@ -118,6 +121,7 @@ func newController(cfg Config) *Controller {
 		leftovers: s.leftovers, placement: s.placement, reserving: map[*table]struct{}{},
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
+	s.health = &healthCounts{nodes: s.nodes}
 	s.directories = &directories{regrouped: true, stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
@@ -136,6 +140,7 @@ func newController(cfg Config) *Controller {
 		byTable: map[*table]*spreading{}, due: map[*table]struct{}{}, date: s.date, tables: s.tables, lifecycle: s.lifecycle, placement: s.placement,
 		merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
 	}
+	s.enlargements = &enlargements{byTable: map[*table]*enlargement{}, tables: s.tables, placement: s.placement, take: s.takeStep}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, streams: s.streams, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
@@ -184,6 +189,10 @@ type Output struct {
 
 // Flush does what earlier calls have left, and whatever is due.
 func (s *Controller) Flush(now time.Duration) Output {
+	if first := s.firstPlan; first.make != nil {
+		s.firstPlan = Plan{}
+		return Output{Plan: &first, Level: s.Levels.current, Work: s.out.take()}
+	}
 	var plan *Plan
 	if now >= s.nextReview {
 		s.nextReview = now + reviewEvery
@@ -233,7 +242,18 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	}
 	if s.nodes.warm(now) {
 		s.placement.SpreadRefills(s.Levels.allows(level.SpreadRefills))
-		plan = &Plan{s: s, at: now}
+		var steps []placement.Step
+		plan = &Plan{
+			make: func() { steps = s.placement.Plan(now) },
+			follow: func(now time.Duration) {
+				for _, step := range steps {
+					s.takeStep(now, step)
+				}
+				s.preparations.review(now)
+				s.enlargements.review(now)
+				s.merger.review(now)
+			},
+		}
 	}
 	return plan
 }
@@ -242,6 +262,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
+	s.enlargements.consider(t)
 	s.streams.consider(t)
 	s.indexes.consider(t)
 }
