@@ -28,17 +28,17 @@ Then two builds ran on the same 253 machines, once each, for 378 core-hours. *Be
 | Other ordinary requests refused in the calm, and never sent | 0 | 0.7%, 18% | 2.4%, 1.9% |
 | Bystanders' reads in the calm: typical, slowest 1% (ms) | Two bare round trips: 7 idle, and 62 under this load | 693, 3,659 | 290, 2,230 |
 | The same in the tournament | | 628, 4,040 | 368, 3,517 |
-| CPU for a request: router and nodes (µs) | 335, for [its packets, wake-ups and syncs alone](wakeups.md), unbatched, on a better host | 168 and 369 | 152 and 336 |
+| CPU for a request: router and nodes (µs) | 335. A skeleton that only sends the packets, wakes the threads and syncs took 251 to 303 for an unbatched read and 412 to 528 for a write, on a better host | 168 and 369 | 152 and 336 |
 
 So CPU is within 1.5 times its limit, and latency is five times the loaded network's. **More bystanders were refused after than before.** The old routers held a fifth of the load back at the clients, and the new ones let it through and refuse sooner. One run of each can't divide the blame between those.
 
 | phase, in seconds (after) | the limit | half had finished | 90% | the last |
 |---|---|--:|--:|--:|
 | 600 nodes start | | 2.4 | 3.2 | 4.6 |
-| 30,000 tables are created | 2,000 at once, at about four commits each, would take under 5 | 27.7 | 28.0 | 28.1 |
-| 200 routers start at once, and load every map | 3.4 MiB each, through control's tunnel: about 3 | 3.9 | 4.1 | 4.8 |
+| 30,000 tables are created | Not worked out. It is off the critical path | 27.7 | 28.0 | 28.1 |
+| 200 routers start at once, and load every map | 1.2, as on one machine with no network | 3.9 | 4.1 | 4.8 |
 | The same before, by reading from every table | | 58 | 61 | 63 |
-| A router restarts under load, its 5 s of draining included | 5.6 | 8.1 | 11.8 | 22.4 |
+| A router is stopped under load, and is ready again | 0.6, as on one machine | 8.1 | 11.8 | 22.4 |
 
 | cores of eight, in the calm (after) | routers' machines | storage machines |
 |---|--:|--:|
@@ -59,7 +59,7 @@ The rows overlap a little, since time that is withheld from a running program co
 
 **Requests mostly waited**, and more than half of that was in their router.
 
-**Why the last were last.** The slowest routers were on the poorest hosts. The best machine's bystanders took 191 ms, with 0.6 cores withheld. The last five took 515 to 1,184 ms, with 2.4 to 4.1. A router's lock was held for 26% of the time on a good host, and up to 83% on others, where a holder is descheduled. But even the best machine refused 8% of its bystanders, so the tail is the smaller problem.
+**Why the last were last.** The slowest routers were on the poorest hosts. The best machine's bystanders took 191 ms, with 0.6 cores withheld. The last five took 515 to 1,184 ms, with 2.4 to 4.1. A router's lock was held for 26% of the time on a good host, and up to 83% on others, where a holder is descheduled. But even the best machine refused 5% of its bystanders' reads, so the tail is the smaller problem.
 
 ## Why bystanders were refused
 
