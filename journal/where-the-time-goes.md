@@ -82,3 +82,7 @@ The tournament went on through them, on a cluster that was already refusing.
 | A zone's nodes are frozen | 32% | 7.4%, 20% |
 
 Restarted routers refused 0.2% as `unreachable`, where the last full-size run's refused 3.7% for want of maps. Control stayed elected throughout.
+
+## The nodes' changes, on one cell
+
+Sleeping in the kernel once lost a tournament at full size, on hosts like these, and one machine has no host that withholds its cores. So: with naps, huge pages and gathered writes, does a cell on such machines cost less, and are its bystanders no worse off? A tenth of the size answers that.
