@@ -86,3 +86,17 @@ Restarted routers refused 0.2% as `unreachable`, where the last full-size run's 
 ## The nodes' changes, on one cell
 
 Sleeping in the kernel once lost a tournament at full size, on hosts like these, and one machine has no host that withholds its cores. So: with naps, huge pages and gathered writes, does a cell on such machines cost less, and are its bystanders no worse off? A tenth of the size answers that.
+
+`2f683d78` and `e15bceb7` ran in turn on the same 28 machines, three times each, for 33 core-hours. These hosts withheld 1.3 to 1.8 cores, and a bare round trip took 9 to 11 ms. Every answer was right.
+
+| | without | with |
+|---|---|---|
+| A storage machine's nodes, cores | 3.40, 3.42, 3.42 | 3.21, 3.18, 3.16 |
+| Two routers, cores | 1.82, 1.87, 1.84 | 1.73, 1.72, 1.72 |
+| Bystanders' reads in the calm, p50 (ms) | 45, 36, 44 | 43, 43, 30 |
+| p99 | 220, 1,160, 273 | **375, 1,387, 279** |
+| In the tournament, p50 | 73, 54, 61 | 54, 52, 36 |
+| p99 | 320, 536, 268 | 238, 279, 170 |
+| Bystanders refused, of 267,000 | 40, 1,827, 0 | 564, 693, 0 |
+
+So they save 7% here, far less than on one machine, and the machines' switches between threads didn't fall. Most of those belong to the tunnel and the disk. The refusals and the calm's p99 follow the hosts' bad spells more than the build. Nothing collapsed, so naps stay.
