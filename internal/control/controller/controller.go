@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,7 @@ type Policy struct {
 	Ceiling       uint64        `default:"10000" help:"Hard limit of one partition, in units a second, reads and writes together."`
 	DefaultBudget uint64        `default:"2000" help:"Read budget and write budget, in units a second, of a PAY_PER_REQUEST table that names none."`
 	SplitBytes    uint64        `default:"1073741824" help:"Size at which a partition splits."`
-	Grace         time.Duration `default:"20s" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere."`
+	Grace         time.Duration `placeholder:"TIME" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere (default: as long as the rebuild would take, from 20s to 30m)."`
 	MergeAfter    time.Duration `default:"5m" help:"How long partitions that were split for heat stay apart once they have cooled."`
 }
 
@@ -70,6 +71,7 @@ type Controller struct {
 	tables        *tableSet
 	leftovers     *leftovers
 	partitions    *partitionMap
+	health        *healthCounts
 	directories   *directories
 	lifecycle     *lifecycle
 	roll          *rollCall
@@ -81,9 +83,11 @@ type Controller struct {
 	merger        *merger
 	preparations  *preparations
 	streams       *streams
+	enlargements  *enlargements
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
+	firstPlan     Plan // until the first Flush
 	nextReview    time.Duration
 	nextCensus    time.Duration
 	shortfalls    shortfalls
@@ -93,7 +97,7 @@ func newController(cfg Config) *Controller {
 	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.placement.SetCellSize(cfg.cellSize())
-	s.placement.SetGrace(cfg.Grace)
+	s.placement.SetGrace(cmp.Or(cfg.Grace, leastGrace), cmp.Or(cfg.Grace, mostGrace))
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.decisions = newDecisions(s.out, &s.uptime, s.date)
 	s.earlier = &earlierWrites{
@@ -106,7 +110,7 @@ func newController(cfg Config) *Controller {
 	for _, address := range cfg.Controls {
 		s.processes.byAddress[address] = &process{Process: &wire.Process{Role: wire.Process_CONTROL, Address: address}}
 	}
-	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
+	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, placement: s.placement, out: s.out, log: cfg.Log}
 	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
 	s.history.allows = s.Levels.allows
 	s.tables = newTableSet(s.out, s.changes)
@@ -117,6 +121,7 @@ func newController(cfg Config) *Controller {
 		leftovers: s.leftovers, placement: s.placement, reserving: map[*table]struct{}{},
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
+	s.health = &healthCounts{nodes: s.nodes}
 	s.directories = &directories{regrouped: true, stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
@@ -135,6 +140,7 @@ func newController(cfg Config) *Controller {
 		byTable: map[*table]*spreading{}, due: map[*table]struct{}{}, date: s.date, tables: s.tables, lifecycle: s.lifecycle, placement: s.placement,
 		merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
 	}
+	s.enlargements = &enlargements{byTable: map[*table]*enlargement{}, tables: s.tables, placement: s.placement, take: s.takeStep}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, streams: s.streams, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
@@ -183,6 +189,10 @@ type Output struct {
 
 // Flush does what earlier calls have left, and whatever is due.
 func (s *Controller) Flush(now time.Duration) Output {
+	if first := s.firstPlan; first.make != nil {
+		s.firstPlan = Plan{}
+		return Output{Plan: &first, Level: s.Levels.current, Work: s.out.take()}
+	}
 	var plan *Plan
 	if now >= s.nextReview {
 		s.nextReview = now + reviewEvery
@@ -232,7 +242,18 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	}
 	if s.nodes.warm(now) {
 		s.placement.SpreadRefills(s.Levels.allows(level.SpreadRefills))
-		plan = &Plan{s: s, at: now}
+		var steps []placement.Step
+		plan = &Plan{
+			make: func() { steps = s.placement.Plan(now) },
+			follow: func(now time.Duration) {
+				for _, step := range steps {
+					s.takeStep(now, step)
+				}
+				s.preparations.review(now)
+				s.enlargements.review(now)
+				s.merger.review(now)
+			},
+		}
 	}
 	return plan
 }
@@ -241,6 +262,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
+	s.enlargements.consider(t)
 	s.streams.consider(t)
 	s.indexes.consider(t)
 }

@@ -36,12 +36,14 @@
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - Limits: whether a call would take an access key's tables past its limits.
 //   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
+//   - healthCounts: how many of each table's partitions are in trouble, counted again only after a change.
 //   - directories: the list of each table's nodes, by which they lend each other tokens.
 //   - lifecycle: creating, updating and deleting. A table is settled when it is gone, or ACTIVE with its record logged (table_description.go).
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - preparations: the events that owners have announced, and the next step toward spreading their keys.
 //   - streams: the tables that have streams, whose eras it begins and forgets.
+//   - enlargements: the tables whose budgets have been raised, until their new partitions have been spread over the nodes.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
 //
 // Backups, in backup*.go.

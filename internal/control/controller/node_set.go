@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -19,6 +20,8 @@ const (
 	resyncEvery = 5 * time.Second
 	// auditEvery, or up to twice that, every node reports in full, so no misunderstanding lasts.
 	auditEvery = 5 * time.Minute
+	// Without --grace, the wait for a node follows its data. The least outlasts a restart, and the most bounds the time with two replicas.
+	leastGrace, mostGrace = 20 * time.Second, 30 * time.Minute
 	// maxLost bounds the list that every acknowledgement carries. The oldest have long been replaced.
 	maxLost = 256
 )
@@ -36,6 +39,8 @@ type node struct {
 	stopping    bool
 	slow        bool
 	diskFull    bool
+	diskSize    int64 // or zero if it hasn't said
+	diskUsed    int64
 	fullSince   time.Duration // while it is
 	waiting     string        // what one of its replicas waits for
 	crowdedBy   []uint64      // the tables whose streams are filling its disk
@@ -44,6 +49,7 @@ type node struct {
 	version     string
 	levels      *wire.Levels // nil until it has reported
 	condition   placement.Condition
+	standing    standing // as the healthCounts last saw it
 	// The peers that it can't reach though they are up, each with since when.
 	missing      map[string]time.Duration
 	reachesPeers bool
@@ -74,15 +80,21 @@ func (n *node) wantsFull(now time.Duration) bool {
 // A nodeSet knows the storage nodes, judges which of them are alive, and keeps placement told.
 type nodeSet struct {
 	byAddress map[string]*node
+	digest    uint64        // of the addresses
 	lost      []uint64      // stores that an operator has declared lost
 	cutOffAt  time.Duration // when nearly all were last silent
 	replaced  int           // as of the last review: dead, with nothing left on them
 
-	grace     time.Duration
 	placement *placement.Cluster
 	history   *history
 	out       *outbox
 	log       *slog.Logger
+}
+
+// add takes a node at a new address.
+func (ns *nodeSet) add(address string, n *node) {
+	ns.byAddress[address] = n
+	ns.digest += xxhash.Sum64String(address)
 }
 
 // warm reports whether the nodes have had time to tell a new controller how things stand.
@@ -148,7 +160,11 @@ func (ns *nodeSet) nearlyAllSilent(now time.Duration) bool {
 // overdue reports whether a silent node has had its grace. That begins anew after a blackout: the first nodes
 // to be heard again would otherwise be told to rebuild everything that the others hold.
 func (ns *nodeSet) overdue(now time.Duration, n *node) bool {
-	return n.condition == placement.Dead || now-max(n.heard, ns.cutOffAt) >= ns.grace
+	return n.condition == placement.Dead || now >= ns.graceEnds(n)
+}
+
+func (ns *nodeSet) graceEnds(n *node) time.Duration {
+	return max(n.heard, ns.cutOffAt) + ns.placement.Grace(n.identity().Address)
 }
 
 // assess tells placement what the node is good for.
@@ -161,7 +177,7 @@ func (ns *nodeSet) assess(now time.Duration, n *node) {
 		n.condition = placement.Silent
 	case n.record.Draining:
 		n.condition = placement.Draining
-	case n.diskFull && now-n.fullSince >= ns.grace:
+	case n.diskFull && (was == placement.Full || now-n.fullSince >= ns.placement.Grace(address)):
 		n.condition = placement.Full
 	case n.stopping || n.diskFull || n.unreachable || !n.synced || ns.cutOff(n):
 		n.condition = placement.Closed
@@ -192,7 +208,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	n := ns.byAddress[address]
 	if n == nil {
 		n = &node{record: &wire.NodeRecord{}}
-		ns.byAddress[address] = n
+		ns.add(address, n)
 		ns.log.Info("a node has joined", "node", address, "zone", report.Zone, "version", report.Version)
 	}
 	if !n.asksIfReplicated || !n.record.Node.EqualVT(report.Node) {
@@ -226,6 +242,8 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	}
 	ns.hearOfPeers(now, n, report)
 	ns.assess(now, n)
+	n.diskSize, n.diskUsed = report.DiskSize, report.DiskUsed
+	ns.placement.SetDisk(address, n.diskSize, n.diskUsed)
 	ns.placement.SetCongestion(address, time.Duration(report.QueueingNs), time.Duration(report.PaceNs), report.Slow)
 	return n
 }
@@ -249,7 +267,8 @@ func (ns *nodeSet) introduce(now time.Duration, id *wire.Identity) (added *node)
 	n := ns.byAddress[id.Address]
 	if n == nil && id.Address != "" {
 		n = &node{record: &wire.NodeRecord{Node: id}}
-		ns.byAddress[id.Address], added = n, n
+		added = n
+		ns.add(id.Address, n)
 	} else if n == nil || n.identity().Store != 0 || id.Store == 0 {
 		return nil
 	}
@@ -317,6 +336,7 @@ func (ns *nodeSet) change(now time.Duration, change *wire.NodeChange) (*wire.Nod
 			return nil, status.Errorf(codes.FailedPrecondition, "%s still holds %d replicas: drain it first", change.Address, last.Replicas)
 		}
 		delete(ns.byAddress, change.Address)
+		ns.digest -= xxhash.Sum64String(change.Address)
 		ns.out.delete(key)
 		return last, nil
 	default:
@@ -330,7 +350,7 @@ func (ns *nodeSet) describe(now time.Duration, n *node) *wire.NodeStatus {
 	u := ns.placement.Usage(n.identity().Address)
 	return &wire.NodeStatus{
 		Node: n.identity(), Zone: n.record.Zone, Up: n.up(now) && n.synced, Draining: n.record.Draining, Lost: ns.isLost(n),
-		DiskFull: n.diskFull, Slow: n.slow, CutFrom: ns.suspectLinks(n),
+		DiskFull: n.diskFull, DiskSize: n.diskSize, DiskUsed: n.diskUsed, Slow: n.slow, CutFrom: ns.suspectLinks(n),
 		Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
 		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()), Version: n.version, Cell: n.record.Membership.GetCell(),
 	}

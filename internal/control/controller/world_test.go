@@ -53,6 +53,7 @@ type host struct {
 	membership  *wire.Membership
 	revoked     *wire.Revocations
 	deposits    *wire.Deposits
+	firstBoot   uint64 // zero unless a test models its incarnations
 }
 
 type group struct {
@@ -63,6 +64,7 @@ type group struct {
 	wants        bool
 	backfilling  bool // all of its global indexes
 	load         float32
+	bytes        int64
 	reported     *wire.PartitionStatus
 	fingerprints []uint64 // of the writes that it remembers
 	signedMs     int64    // the latest of them
@@ -134,6 +136,7 @@ func (w *world) call() uint64 {
 func (w *world) commit() []Command {
 	out := w.Flush(w.clock)
 	w.checkTallies()
+	w.checkHealth()
 	for key, value := range out.Records {
 		if w.catalog[key] = value; value == nil {
 			delete(w.catalog, key)
@@ -188,7 +191,7 @@ func (w *world) report() {
 			}
 			if h.full {
 				report.Nodes, report.LastDropped, report.Revocations = h.nodes, h.lastDropped, h.revoked
-				report.Deposits = h.deposits
+				report.Deposits, report.FirstBoot = h.deposits, h.firstBoot
 			}
 			report.Membership = h.membership
 			if admitted, err := w.Escrow.Admit(w.clock, report); !admitted {
@@ -231,7 +234,7 @@ func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
 		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
-		Deleted: g.settings.Deleted, Feeds: feeds,
+		Deleted: g.settings.Deleted, Feeds: feeds, Bytes: g.bytes,
 	}
 }
 

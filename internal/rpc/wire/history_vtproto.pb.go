@@ -29,6 +29,7 @@ func (m *HistorySettings) CloneVT() *HistorySettings {
 	r.Shards = m.Shards
 	r.KeepS = m.KeepS
 	r.OldestEra = m.OldestEra
+	r.Images = m.Images
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -49,6 +50,7 @@ func (m *HistoryState) CloneVT() *HistoryState {
 	r.Shards = m.Shards
 	r.OldestEra = m.OldestEra
 	r.LatestUs = m.LatestUs
+	r.Images = m.Images
 	r.TrimmedMs = m.TrimmedMs
 	if rhs := m.Volumes; rhs != nil {
 		tmpContainer := make([]*HistoryVolume, len(rhs))
@@ -74,6 +76,7 @@ func (m *HistoryVolume) CloneVT() *HistoryVolume {
 	}
 	r := new(HistoryVolume)
 	r.FirstUs = m.FirstUs
+	r.LastUs = m.LastUs
 	r.LatestMs = m.LatestMs
 	r.Bytes = m.Bytes
 	r.Era = m.Era
@@ -204,6 +207,7 @@ func (m *TrimStep) CloneVT() *TrimStep {
 	}
 	r := new(TrimStep)
 	r.BeforeMs = m.BeforeMs
+	r.BeforeUs = m.BeforeUs
 	r.OldestEra = m.OldestEra
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*TrimStep_Run, len(rhs))
@@ -239,6 +243,9 @@ func (this *HistorySettings) EqualVT(that *HistorySettings) bool {
 		return false
 	}
 	if this.OldestEra != that.OldestEra {
+		return false
+	}
+	if this.Images != that.Images {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -289,6 +296,9 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 	if this.TrimmedMs != that.TrimmedMs {
 		return false
 	}
+	if this.Images != that.Images {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -315,6 +325,9 @@ func (this *HistoryVolume) EqualVT(that *HistoryVolume) bool {
 		return false
 	}
 	if this.Era != that.Era {
+		return false
+	}
+	if this.LastUs != that.LastUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -518,6 +531,9 @@ func (this *TrimStep) EqualVT(that *TrimStep) bool {
 	if this.OldestEra != that.OldestEra {
 		return false
 	}
+	if this.BeforeUs != that.BeforeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -557,6 +573,11 @@ func (m *HistorySettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Images != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Images))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.OldestEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
@@ -610,6 +631,11 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Images != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Images))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.TrimmedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedMs))
@@ -680,6 +706,11 @@ func (m *HistoryVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -1051,6 +1082,11 @@ func (m *TrimStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeforeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OldestEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
 		i--
@@ -1094,6 +1130,9 @@ func (m *HistorySettings) SizeVT() (n int) {
 	if m.OldestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
 	}
+	if m.Images != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1125,6 +1164,9 @@ func (m *HistoryState) SizeVT() (n int) {
 	if m.TrimmedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimmedMs))
 	}
+	if m.Images != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1146,6 +1188,9 @@ func (m *HistoryVolume) SizeVT() (n int) {
 	}
 	if m.Era != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.LastUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1299,6 +1344,9 @@ func (m *TrimStep) SizeVT() (n int) {
 	if m.OldestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
 	}
+	if m.BeforeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1404,6 +1452,25 @@ func (m *HistorySettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestEra |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
+			}
+			m.Images = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Images |= Images(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1588,6 +1655,25 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
+			}
+			m.Images = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Images |= Images(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1711,6 +1797,25 @@ func (m *HistoryVolume) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
+			}
+			m.LastUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2576,6 +2681,25 @@ func (m *TrimStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUs", wireType)
+			}
+			m.BeforeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2699,6 +2823,25 @@ func (m *HistorySettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestEra |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
+			}
+			m.Images = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Images |= Images(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2883,6 +3026,25 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
+			}
+			m.Images = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Images |= Images(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3006,6 +3168,25 @@ func (m *HistoryVolume) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
+			}
+			m.LastUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3858,6 +4039,25 @@ func (m *TrimStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestEra |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUs", wireType)
+			}
+			m.BeforeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
