@@ -8,7 +8,12 @@ A partition's state has a hybrid logical clock. The leader puts a date in a comm
 
 We first meant to date every command, since any table may hold a transaction's anchor. But only transactions carry order from one table to another. So a table without a stream dates only locks, decisions that leave a commitment, and commits. Its other writes log no further byte, and its state doesn't grow. Nothing is dated below level 5, so replicas of release 0.4 agree with these.
 
-The date is the median of the group's wall clocks, held within a day of one that has surely passed. For the few seconds after a boot in which none is known, the first version held it within a day of the last timestamp. That bounds nothing, since each write then gains a day, and it dated an idle partition's next record a week early. Now the median is believed. **So if two of three clocks are years ahead just then, that partition's dates stay ahead.** Order and trimming still work.
+The date is the median of the group's wall clocks. Timestamps never fall, so the design held it within a day of a date that has surely passed. That went wrong twice:
+
+- For a few seconds after a boot none is known, and we used the last timestamp in its place. That bounds nothing, since each write then gains a day, and it would date an idle partition's next record days early.
+- That date stands still while every machine is off. After a weekend, right clocks gave wrong dates until an operator ran `trust-clocks`.
+
+Now the median is believed unless it is half a year ahead of a date that is known, and only then held to a day. **So if two of a partition's three clocks jump ahead by less, or just after a boot, its dates stay ahead until the time has come.** Order and trimming still work.
 
 ## Commit times
 
@@ -36,7 +41,7 @@ The design trimmed a row once a date that has surely passed was the retention be
 
 **So we went by the partition's monotonic clock alone, and that was wrong too.** The simulation found it in 6 of 8 seeds, as soon as some partitions' timestamps ran ahead. Such a partition's old rows have later timestamps than its neighbours' young ones. A reader that starts at the oldest record goes on from the last that is gone, and so passed over records that were a second old. Nothing was deleted early, and yet they couldn't be read.
 
-Now a row goes only when both clocks say so, or when the monotonic one has given the date a further day, which is the most that a date can lead. The state lists up to twelve volumes, each with its first and last timestamp, the time of its last row and its bytes. That takes about 35 bytes each, so there are 8 for a retention and not 24, and rows may stay an eighth longer. An idle partition with rows logs one sweep for each, or a change of leaders would lose the time.
+Now a row goes only when both clocks say so, or when the monotonic one has given the date a further day. So a partition whose dates lead its neighbours' by more than that can still hide their young records from a reader that starts at the oldest. Any reader that keeps up levels their clocks. The state lists up to twelve volumes, each with its first and last timestamp, the time of its last row and its bytes. That takes about 35 bytes each, so there are 8 for a retention and not 24, and rows may stay an eighth longer. An idle partition with rows logs one sweep for each, or a change of leaders would lose the time.
 
 A run's last trimmed row leaves an empty value under its key, so a reader meets a mark exactly if a record after its position is gone. The design passed an emptied run's mark on to the current home. A reader that asks two partitions, with a merge and a trim between, could then miss it in both. Instead a mark stays until another of its shard is later, and has been there for a sixteenth of the retention. **A poll whose answers are further apart than that could still miss both**: 225 s at the shortest retention, which takes a leader that was paused, a merge, and a reader that is already too late.
 

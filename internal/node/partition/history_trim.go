@@ -24,7 +24,7 @@ const (
 	volumesInRetention = 8
 	maxVolumes         = volumesInRetention + 4
 
-	// MaxDateLeadMs is how far a command's date may be beyond one that has surely passed. No row waits longer for its timestamp to age.
+	// MaxDateLeadMs is how far wild clocks put a command's date beyond one that has surely passed. No row waits longer for its timestamp to age.
 	MaxDateLeadMs = 24 * 60 * 60 * 1000
 )
 

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// The date that has surely passed stands still while every machine is off. Clocks that are further ahead of it than this are taken for wild.
+	longestOutage = 180 * 24 * time.Hour
 	// A timestamp must fit the 16 digits of a sequence number, and have room to count on.
 	latestDateUs, latestTimestampUs = 9e15, 9.9e15
 	// tickGap bounds what readers can make a partition log. A record that waits for a tick must still be read within a tenth of a second.
@@ -31,14 +33,14 @@ func date(g *group, commands ...*wire.Command) {
 	}
 }
 
-// dateOf returns the group's best guess, in microseconds. Timestamps never fall, so a wild one would stay, and the guess is held near
-// a date that has surely passed, if one is known.
+// dateOf returns the group's best guess, in microseconds. Timestamps never fall, so a wild one would stay.
+// One is therefore held near a date that has surely passed, if that is known.
 func dateOf(h *host, desc *wire.Descriptor) uint64 {
 	ms, passed := h.wallClock(desc), h.passedDate(desc)
-	if passed != 0 {
-		ms = min(max(ms, passed), passed+partition.MaxDateLeadMs)
+	if passed != 0 && ms > passed+longestOutage.Milliseconds() {
+		ms = passed + partition.MaxDateLeadMs
 	}
-	return uint64(max(1, min(ms, latestDateUs/1000)*1000))
+	return uint64(max(1, min(max(ms, passed), latestDateUs/1000)*1000))
 }
 
 // stepTimestamp returns what a step's router is to pass on to the next.

@@ -180,6 +180,17 @@ func TestTimestampsAndRetentionOutlastClocksThatJump(t *testing.T) {
 	}
 }
 
+func TestRecordsHaveTheRightDateAfterEveryMachineHasBeenOffForAWeek(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.keepHistory(time.Hour, 0)
+	wall := (st.now + 7*24*time.Hour).Milliseconds()
+	st.actors["a"].clocks = map[string]int64{"a": wall, "b": wall, "c": wall}
+	st.write(1)
+	if _, records := st.filed(0); int64(records[0].TimestampUs/1000) != wall {
+		t.Errorf("a record of %d ms has the timestamp %d", wall, records[0].TimestampUs)
+	}
+}
+
 func TestAMovedReplicaHasTheRowsAndMarksAndLeavesNoneBehind(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d")
 	st.keepHistory(time.Hour, 0)
