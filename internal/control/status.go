@@ -8,8 +8,9 @@ import (
 )
 
 // After it has described the cluster, control rests for statusRest times as long as that held the controller.
-// So any number of consoles take a bounded part of its time. The longest rest keeps their answers within their second.
-const statusRest, longestStatusRest = 30, 600 * time.Millisecond
+// So any number of consoles take a bounded part of its time. It rests no longer than longestStatusRest, which keeps their answers
+// within their second, unless the nodes' reports would then have too little: while nodes come and go, each census counts every partition.
+const statusRest, leastStatusRest, longestStatusRest = 30, 4, 600 * time.Millisecond
 
 // takeCensus lets other calls have their turns between its parts. It returns how long it has held the controller.
 func (l *leader) takeCensus() (c *controller.Census, took time.Duration) {
@@ -37,5 +38,5 @@ func (s *service) describeCluster(l *leader) (_ *wire.ClusterStatus, rest time.D
 		took += time.Since(began)
 		return cluster, nil
 	})
-	return cluster, min(statusRest*took, longestStatusRest), err
+	return cluster, max(leastStatusRest*took, min(statusRest*took, longestStatusRest)), err
 }

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"container/list"
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 // Raft keeps a leader that its peers can reach, though nobody else can. But nodes and routers report every second, and try the
 // other processes when the elected one is silent. So a follower that hears from more of them than the leader does is better placed.
 // They also try the others when it is only late, and a successor would have the same work and a catalog to load besides.
-// So a leader that has lately kept a report waiting concludes nothing.
+// So a leader concludes nothing if it has lately kept a report waiting, or is so short of CPU that reports may be waiting unread.
 
 const (
 	// callerLife covers a few reports.
@@ -31,33 +33,30 @@ const (
 
 // Callers are the nodes, or the routers, that have lately tried to report to this process.
 type Callers struct {
-	mu    sync.Mutex
-	heard map[string]time.Time
-	late  time.Time // when a report last ended that had been kept waiting
+	mu      sync.Mutex
+	heard   map[string]time.Time
+	waiting list.List // when each report came that has yet to be answered, the oldest first
+	late    time.Time // when one last ended that had been kept waiting
 }
 
 // Hear notes a report, whether or not this process is elected. Call done once it has been answered or given up.
 func (c *Callers) Hear(address string) (done func()) {
-	began := time.Now()
-	c.note(address, began)
-	return func() {
-		if time.Since(began) >= lateAfter {
-			c.note(address, began)
-		}
-	}
-}
-
-func (c *Callers) note(address string, began time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(began) >= lateAfter {
-		c.late = time.Now()
-	}
 	if c.heard == nil {
 		c.heard = map[string]time.Time{}
 	}
+	began := time.Now()
 	if _, known := c.heard[address]; known || len(c.heard) < maxCallers {
-		c.heard[address] = time.Now()
+		c.heard[address] = began
+	}
+	place := c.waiting.PushBack(began)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.waiting.Remove(place); time.Since(began) >= lateAfter {
+			c.late = time.Now()
+		}
 	}
 }
 
@@ -65,7 +64,8 @@ func (c *Callers) note(address string, began time.Time) {
 func (c *Callers) keptWaiting() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.late) <= callerLife
+	oldest := c.waiting.Front()
+	return time.Since(c.late) <= callerLife || oldest != nil && time.Since(oldest.Value.(time.Time)) >= lateAfter
 }
 
 func (c *Callers) count() uint32 {
@@ -103,10 +103,13 @@ func (v view) betterPlaced(self int) int {
 
 // WatchReach must run while the term is being served, and no sooner: callers that are turned away try all the processes.
 func (m *Member) WatchReach(ctx context.Context, term *Term) {
-	for looks := 0; wait.For(ctx, reachEvery); {
+	for looks, starved := 0, (time.Time{}); ctx.Err() == nil; {
+		if !waitPromptly(ctx, reachEvery) {
+			starved = time.Now()
+		}
 		v := m.look(ctx)
 		better := v.betterPlaced(m.self)
-		if better < 0 || m.Nodes.keptWaiting() || m.Routers.keptWaiting() {
+		if better < 0 || time.Since(starved) <= callerLife || m.Nodes.keptWaiting() || m.Routers.keptWaiting() {
 			looks = 0
 			continue
 		}
@@ -120,6 +123,19 @@ func (m *Member) WatchReach(ctx context.Context, term *Term) {
 		m.handedOver.Store(new(time.Now()))
 		term.etcd.handOver(ctx, v[better].Member)
 	}
+}
+
+// waitPromptly reports whether goroutines that became ready meanwhile got their turns in good time.
+func waitPromptly(ctx context.Context, period time.Duration) (prompt bool) {
+	const samples = 10
+	prompt = true
+	for range samples {
+		due := time.Now().Add(period / samples)
+		wait.For(ctx, period/samples)
+		runtime.Gosched() // one that a timer wakes goes first, and one that a packet wakes goes last
+		prompt = prompt && time.Since(due) < lateAfter
+	}
+	return prompt
 }
 
 // handOver may fail, and the caller then finds that it still leads.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestACallerThatWasKeptWaitingStillCountsAndShowsTheProcessToBeBusy(t *testing.T) {
+func TestAReportThatIsKeptWaitingShowsTheProcessToBeBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var c Callers
 		want := func(when string, count uint32, busy bool) {
@@ -19,8 +19,9 @@ func TestACallerThatWasKeptWaitingStillCountsAndShowsTheProcessToBeBusy(t *testi
 		done := c.Hear("late")
 		want("at first", 2, false)
 		time.Sleep(callerLife + time.Second)
+		want("while a report waits", 0, true)
 		done()
-		want("once a report has been given up", 1, true)
+		want("once it has been given up", 0, true)
 		time.Sleep(callerLife + time.Second)
 		want("in the end", 0, false)
 	})

@@ -17,6 +17,8 @@ const (
 	RetryEvery = 50 * time.Millisecond
 	// reviewEvery paces everything that looks at all nodes.
 	reviewEvery = 500 * time.Millisecond
+	// planRest, times as long as a plan took, passes before the next. Reports wait while one is made, and must have most of the time.
+	planRest = 3
 )
 
 // Policy holds the flags of control that decide things. Every control process should have the same.
@@ -88,6 +90,7 @@ type Controller struct {
 	history       *history
 	processes     *processSet
 	firstPlan     Plan // until the first Flush
+	nextPlan      time.Duration
 	nextReview    time.Duration
 	nextCensus    time.Duration
 	shortfalls    shortfalls
@@ -240,12 +243,13 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	if s.Escrow.caughtUp { // or it would release the cuts of backups that it has missed
 		s.BackupCuts.review()
 	}
-	if s.nodes.warm(now) {
+	if s.nodes.warm(now) && now >= s.nextPlan {
 		s.placement.SpreadRefills(s.Levels.allows(level.SpreadRefills))
 		var steps []placement.Step
 		plan = &Plan{
 			make: func() { steps = s.placement.Plan(now) },
-			follow: func(now time.Duration) {
+			follow: func(made time.Duration) {
+				s.nextPlan, now = made+planRest*(made-now), made
 				for _, step := range steps {
 					s.takeStep(now, step)
 				}

@@ -47,6 +47,7 @@ type Escrow struct {
 
 	founding uint64
 	cipher   cipher.AEAD
+	opener   opener
 	contents escrowContents
 	nodes    *nodeSet
 	roll     *rollCall

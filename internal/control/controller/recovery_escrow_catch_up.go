@@ -25,7 +25,7 @@ type opened struct {
 func (e *Escrow) open(theirs *wire.Deposits) (parts [escrowParts]*opened, legible bool) {
 	legible = true
 	for _, d := range theirs.GetParts() {
-		if plain, err := unseal(e.cipher, d); err != nil || uint(d.Part) >= uint(escrowParts) {
+		if plain, err := e.opener.open(e.cipher, d); err != nil {
 			legible = false
 		} else {
 			parts[d.Part] = &opened{part: d.Part, origin: d.Origin, version: d.Version, plain: plain}

@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/delta"
@@ -60,6 +61,26 @@ func (s *sealer) forHolderOf(base uint64) *wire.Deposit {
 		return d
 	}
 	return &wire.Deposit{Part: d.Part, Version: d.Version, Origin: d.Origin, Sealed: d.Sealed, BaseId: d.BaseId}
+}
+
+// An opener opens deposits. It remembers the last of each part, since thousands of nodes show the same one after an election.
+type opener [escrowParts]struct {
+	deposit *wire.Deposit
+	plain   []byte
+}
+
+func (o *opener) open(aead cipher.AEAD, d *wire.Deposit) (plain []byte, err error) {
+	if uint(d.Part) >= uint(escrowParts) {
+		return nil, errors.New("no such part")
+	}
+	last := &o[d.Part]
+	if last.deposit.EqualVT(d) {
+		return last.plain, nil
+	}
+	if plain, err = unseal(aead, d); err == nil {
+		last.deposit, last.plain = d, plain
+	}
+	return plain, err
 }
 
 func unseal(aead cipher.AEAD, d *wire.Deposit) (plain []byte, _ error) {

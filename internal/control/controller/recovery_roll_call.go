@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +31,12 @@ func (r *rollCall) awaits(n *node) bool { return n.record.AnsweredFounding != r.
 
 // anyAbsent includes the one node that isn't waited for, and those that are said to be lost.
 func (r *rollCall) anyAbsent() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(r.nodes.byAddress)), r.awaits)
+	for _, n := range r.nodes.byAddress {
+		if r.awaits(n) {
+			return true
+		}
+	}
+	return false
 }
 
 // excuse is for a node of which the catalog has just heard for the first time.

@@ -64,6 +64,7 @@ func RunControl(ctx context.Context, cfg ControlConfig, out io.Writer) error {
 				return fmt.Errorf("before %s: %w", name, err)
 			}
 			r.world.counts.take()
+			r.world.lateReports.Store(0)
 			elections, silent := t.logged("msg=elected"), t.logged("node has stopped reporting")
 			profiled := t.profile(ctx, name)
 			result, err := trials[name](ctx)
@@ -72,7 +73,7 @@ func RunControl(ctx context.Context, cfg ControlConfig, out io.Writer) error {
 				result += " FAILED: " + err.Error()
 			}
 			fmt.Fprintf(out, "%-9s %s | %d elections, %d nodes taken for silent, %d reports over 1 s\n", name+":", result,
-				t.logged("msg=elected")-elections, t.logged("node has stopped reporting")-silent, r.world.counts.take()["late reports"])
+				t.logged("msg=elected")-elections, t.logged("node has stopped reporting")-silent, r.world.lateReports.Load())
 			if err != nil {
 				return err
 			}
@@ -245,13 +246,13 @@ func (t controlTrials) starts(ctx context.Context) (string, error) {
 		var starting sync.WaitGroup
 		began := time.Now()
 		for _, control := range routers {
-			starting.Go(func() { took.time(began, preload(ctx, control)) })
+			starting.Go(func() { took.time(began, t.preload(ctx, control)) })
 		}
 		realTook, realErr = restart(ctx, t.cluster.Members(cluster.Router)[0])
 		starting.Wait()
 	})
-	return fmt.Sprintf("%d of %d routers got every map, p50 %.1f s, last %.1f s; the real one was ready in %.1f s; control took %.1f cores, and %d MiB more than %d",
-		len(took.all), len(routers), quantileMs(took.all, 0.5)/1000, quantileMs(took.all, 1)/1000, realTook.Seconds(), c.cores, c.grown, c.had), errors.Join(err, realErr)
+	return fmt.Sprintf("%d of %d routers got every map, p50 %.1f s, last %.1f s; the real one was ready in %.1f s; each took %.1f MB; control took %.1f cores, and %d MiB more than %d",
+		len(took.all), len(routers), quantileMs(took.all, 0.5)/1000, quantileMs(took.all, 1)/1000, realTook.Seconds(), float64(t.world.counts.take()["maps' bytes"])/1e6/float64(len(routers)), c.cores, c.grown, c.had), errors.Join(err, realErr)
 }
 
 // changes tags tables one at a time, once the escrow holds as many outcomes of calls as it will.

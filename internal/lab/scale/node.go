@@ -165,7 +165,7 @@ func (n *node) reportTo(control wire.ControlClient) {
 		ack, err := control.Report(call, report)
 		cancel()
 		if time.Since(asked) > time.Second {
-			n.world.counts.add("late reports", 1)
+			n.world.lateReports.Add(1)
 		}
 		if err == nil {
 			n.world.counts.add("directories' bytes", (&wire.NodeReportAck{Ops: ack.Ops, DirectoryPatches: ack.DirectoryPatches}).SizeVT())

@@ -47,7 +47,7 @@ func (r *rig) traffic() *wire.Traffic {
 }
 
 // preload makes the calls of a starting router, and keeps nothing.
-func preload(ctx context.Context, control *client.Client) error {
+func (r *rig) preload(ctx context.Context, control *client.Client) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if _, err := control.Watch(ctx, new(wire.WatchRequest)); err != nil {
@@ -55,7 +55,11 @@ func preload(ctx context.Context, control *client.Client) error {
 	}
 	stalled := time.AfterFunc(preloadTimeout, cancel)
 	defer stalled.Stop()
-	err := client.LoadMaps(ctx, control, func(*wire.MapsPart) error { stalled.Reset(preloadTimeout); return nil })
+	err := client.LoadMaps(ctx, control, func(part *wire.MapsPart) error {
+		r.world.counts.add("maps' bytes", len(part.Maps))
+		stalled.Reset(preloadTimeout)
+		return nil
+	})
 	if status.Code(err) == codes.Unimplemented {
 		return preloadByName(ctx, control, stalled)
 	}

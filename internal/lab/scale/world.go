@@ -29,11 +29,12 @@ const (
 
 // A world is the stand-in nodes, and the truth about their partitions.
 type world struct {
-	ctx     context.Context
-	began   time.Time
-	manner  atomic.Pointer[Manner]
-	delayed delayed
-	counts  counts
+	ctx         context.Context
+	began       time.Time
+	manner      atomic.Pointer[Manner]
+	delayed     delayed
+	counts      counts
+	lateReports atomic.Int64 // that took over a second
 
 	nodes     []*node
 	byAddress map[string]*node
