@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/control/backups"
@@ -41,11 +42,13 @@ type leader struct {
 	wake        chan struct{}
 	surveys     chan struct{} // a semaphore
 	fullReports chan struct{} // likewise
+	// listens is set once the first plan has been followed. No node is heard before then, so the controller's time stands still.
+	listens atomic.Bool
 
 	mu             sync.Mutex
 	controller     *controller.Controller
 	now            time.Duration
-	lastTick       time.Time     // zero until the first plan has been followed, since no node can be heard before then
+	lastTick       time.Time
 	committed      chan struct{} // closed by the next commit; nil if nobody waits
 	callers        int           // who wait for it
 	changed        chan struct{} // closed when the controller's cursor has moved, and every idleAnswerEvery
@@ -88,7 +91,7 @@ func (l *leader) unlessGone(ctx context.Context, turn func(func(*controller.Cont
 }
 
 func (l *leader) tick() (now time.Duration) {
-	if l.lastTick.IsZero() {
+	if !l.listens.Load() {
 		return 0
 	}
 	tick := time.Now()
@@ -111,6 +114,7 @@ func (l *leader) beginPlan(p plan) {
 			p.Follow(now)
 			close(l.planned)
 			l.planned, l.lastTick = nil, time.Now()
+			l.listens.Store(true)
 		})
 		l.nudge()
 	}()

@@ -21,6 +21,8 @@ const (
 	putOffAfter = 200 * time.Millisecond
 )
 
+var errJustElected = status.Error(codes.Unavailable, "it has just been elected, and is reading the catalog")
+
 // takeReport calls f in the report's turn. A full one that is put off is made a brief one, and must be asked for again.
 func (l *leader) takeReport(ctx context.Context, report *wire.NodeReport, f func(*controller.Controller, time.Duration)) (putOff bool, _ error) {
 	if report.Full {
@@ -45,6 +47,14 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	}
 	if s.tooOld(report.Node.Address, report.Levels) {
 		return &wire.NodeReportAck{Level: uint32(s.level.Level())}, nil
+	}
+	// A copy that is relayed only because this process is late would begin a search for a way to its node, with a handshake on every other process.
+	if relayedBy(ctx) != "" && s.member.Nodes.Waits(report.Node.Address) {
+		return nil, errDeposed
+	}
+	if !l.listens.Load() { // a node that waited for the first plan might take this process for silent
+		hint(ctx, client.Self)
+		return nil, errJustElected
 	}
 	l.sender.heard(report.Node)
 	ack, voters := new(wire.NodeReportAck), 0

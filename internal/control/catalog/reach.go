@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"container/list"
 	"context"
 	"log/slog"
 	"runtime"
@@ -35,8 +34,8 @@ const (
 type Callers struct {
 	mu      sync.Mutex
 	heard   map[string]time.Time
-	waiting list.List // when each report came that has yet to be answered, the oldest first
-	late    time.Time // when one last ended that had been kept waiting
+	waiting map[string]int // reports that have yet to be answered
+	late    time.Time      // when one last ended that had been kept waiting
 }
 
 // Hear notes a report, whether or not this process is elected. Call done once it has been answered or given up.
@@ -44,28 +43,42 @@ func (c *Callers) Hear(address string) (done func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.heard == nil {
-		c.heard = map[string]time.Time{}
+		c.heard, c.waiting = map[string]time.Time{}, map[string]int{}
 	}
 	began := time.Now()
 	if _, known := c.heard[address]; known || len(c.heard) < maxCallers {
 		c.heard[address] = began
 	}
-	place := c.waiting.PushBack(began)
+	c.waiting[address]++
 	return func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.waiting.Remove(place); time.Since(began) >= lateAfter {
+		if c.waiting[address]--; c.waiting[address] == 0 {
+			delete(c.waiting, address)
+		}
+		if time.Since(began) >= lateAfter {
 			c.late = time.Now()
 		}
 	}
+}
+
+// Waits reports whether this process has a report of the caller's that it has yet to answer.
+func (c *Callers) Waits(address string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.waiting[address] > 0
 }
 
 // keptWaiting reports whether this process's lateness may have sent some to the others, who would still count them.
 func (c *Callers) keptWaiting() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	oldest := c.waiting.Front()
-	return time.Since(c.late) <= callerLife || oldest != nil && time.Since(oldest.Value.(time.Time)) >= lateAfter
+	for address := range c.waiting {
+		if time.Since(c.heard[address]) >= lateAfter {
+			return true
+		}
+	}
+	return time.Since(c.late) <= callerLife
 }
 
 func (c *Callers) count() uint32 {

@@ -17,7 +17,9 @@ func TestAReportThatIsKeptWaitingShowsTheProcessToBeBusy(t *testing.T) {
 		}
 		c.Hear("prompt")()
 		done := c.Hear("late")
-		want("at first", 2, false)
+		if want("at first", 2, false); c.Waits("prompt") || !c.Waits("late") {
+			t.Error("it doesn't know who waits")
+		}
 		time.Sleep(callerLife + time.Second)
 		want("while a report waits", 0, true)
 		done()
