@@ -83,18 +83,29 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	for _, t := range tables {
 		s.catchUp.adopt(t)
 	}
+	var stale, due []*table
 	rest := Plan{ // which no map depends on
 		make: func() {
 			for _, t := range tables {
 				for p := range t.all() {
 					s.partitions.tellPlacement(p)
 				}
+				if s.directories.outdated(t) {
+					stale = append(stale, t)
+				}
+				if t.Table.Status != wire.Table_ACTIVE || !s.cfg.inForce(t, t.Table) || !t.described() {
+					due = append(due, t)
+				}
 			}
 		},
 		follow: func(time.Duration) {
-			for _, t := range tables {
+			for _, t := range stale {
 				s.directories.invalidate(t)
+			}
+			for _, t := range due {
 				s.lifecycle.adopt(t)
+			}
+			for _, t := range tables {
 				s.Limits.adopt(t)
 				s.reconsider(t)
 			}

@@ -48,9 +48,13 @@ func (ds *directories) flush(now time.Duration) {
 
 // refresh sends the table's hosts a new directory, if its members call for one.
 func (ds *directories) refresh(now time.Duration, t *table) {
-	if ds.tables.holds(t) && !ds.build(t, t.Directory.Version).EqualVT(t.Directory) {
+	if ds.tables.holds(t) && ds.outdated(t) {
 		ds.publish(now, t, t.Directory.Version+1)
 	}
+}
+
+func (ds *directories) outdated(t *table) bool {
+	return !ds.build(t, t.Directory.Version).EqualVT(t.Directory)
 }
 
 // check compares the version that a node holds with the table's, and mends whichever is behind.
