@@ -143,6 +143,8 @@ wrong answers don't suffer from that. Latencies do.
 - [scale](scale.md)
 - [cheaper-nodes](cheaper-nodes.md): threads that nap in the kernel, what else was tried, and a slow machine that starved its own requests
 - [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
+- [busy-control](busy-control.md): one snapshot for starting routers, a leader that load doesn't depose, and a status that counts only what has changed
+- [proven-keepers](proven-keepers.md): a quorum of keepers in place of a roll call of all nodes
 - [the full size, with cells](full-size.md): 600 nodes and 200 routers on separate machines
 - [promises-checked-after-the-fixes](promises-checked-after-the-fixes.md): 83 runs on real processes, and what each broke
 - [promises-checked-a-second-time](promises-checked-a-second-time.md): 88 more runs, after the second set of fixes

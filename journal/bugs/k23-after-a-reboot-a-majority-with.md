@@ -25,6 +25,6 @@ An independent tester of old catalogs, who read this, judges that the twins prov
 
 **That was tried, and undone.** The roll call counted as over once the escrow had shown no missed call. But the keepers' disks can go back with the catalog, as when most machines return from one set of snapshots, and the escrow then shows just the same.
 With the three nodes of a later table down, control gave that table's name to another (`TestNoNameIsFreeBesideAbsentNodesThoughTheKeepersHaveGoneBackWithTheCatalog`, which is kept). `TestNoNameIsGivenOutWhileTwoNodesAreUnheard` failed too.
-So the wait is needed wherever the keepers have rebooted too. Where only control has, keepers that have proved their disks could end it. That was not tried: a node proves each replica to its peers, and nothing proves its deposits.
+So the wait is needed wherever the keepers have rebooted too. Where only control has, keepers that have proved their disks could end it. That has [since been built](../proven-keepers.md).
 
 **It stays open.** `TestARebootedNodeCountsBesideADeadOne` is marked for it, and `TestOldDiskWaitsForTheOnlyWitness` is its twin.

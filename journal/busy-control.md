@@ -1,0 +1,77 @@
+# Control at production's size
+
+[The full-size run](full-size.md#restarted-routers-waited-for-maps) showed that control couldn't give restarted routers their maps. `heatsink-lab scale control` then showed more: three real control processes among stand-in nodes and routers, with 50 tables for each node.
+This page has what was changed, and why. [The roll call](proven-keepers.md) has a page of its own.
+
+RESULTS
+
+## Starting routers (F60)
+
+Each router listed the busiest tables, which held the controller for 30 to 45 ms, and then asked for every map by name. Two hundred of them got nothing, gave up after 5 s, and control still did the work.
+
+Now one snapshot is encoded for all, in compressed parts of 4,096 routes. The question was how to share it without giving anybody an old map.
+
+| option | verdict |
+|---|---|
+| Keep it for 10 s, and name the tables that have changed since | A prototype did, and loaded 200 routers in 1.2 s. But new tables and routes aren't announced, so a router could be ready without a table that was made before it started, and then lose control. It also sent whole any table with barred writes, which in an old cluster is nearly all |
+| One answer for the whole snapshot | gRPC copies it for each caller: 1 GiB for 200 routers, and 10 for 667 |
+| **A router gets only a snapshot that was begun after it asked** | This is the rule of [shared reads](shared-reads.md). It needs no list of changes, no lifetime and no invalidation, and costs a wait of up to two builds |
+
+Later parts need no commit, since any later snapshot of the same term is new enough. A router notes what it hears while parts are on their way, and asks for those tables by name.
+gRPC's pool of buffers has no size between 32 KiB and 1 MiB, so each part of about 130 KB would have taken and cleared a megabyte. Our codec now has a pool of its own.
+
+A control of release 0.4 doesn't know the call, and the router then loads by name.
+
+## Deposed for load
+
+We found four ways in which load cost the elected process its job, or kept it from settling. A machine that was four to eight times oversubscribed showed each of them within a minute or two, and was of no use for timing.
+
+1. **The handover to a process that more nodes reach.** A caller tries the others after 300 ms, so the followers of a late leader hear everybody. A log showed six handovers in 90 s, one of them for 1,188 nodes against 1,187. Each successor had the same work, and a catalog to load. A leader now concludes nothing while it is loading, or within 3 s of having kept a report waiting, or of its goroutines having waited 250 ms for a turn.
+2. **Callers multiplied the work.** After a follower's refusal a caller came back in 20 ms, with its whole report. It now waits 300 ms if the process that is named has its call already.
+3. **A late leader looked cut off.** After 2 s a node sends its report through a follower too. The leader then searched for a way to that node, which is a TLS handshake on every follower, for each of hundreds of nodes. We saw Raft's elections 6 s after each of four elections in a row, and take this for the cause. A relayed copy is now refused while the straight one waits.
+4. **Reports had too little of the controller's time.** They shared it with a plan every 500 ms and with each census, however long those took. Both now rest three or four times as long as they ran.
+
+Besides, a call whose caller has gone is dropped when its turn comes. Sixteen full reports may ask for the controller at once. Others count as brief ones after 200 ms, and are asked for again, so their nodes never seem silent.
+
+**A wrong turn.** We first put all reports in a line, of which only the head asked for the lock. Go's mutex is fair under contention, so the whole line then got one turn for each round of everybody else. While 256 tables were being created at once, 500 of 600 nodes were taken for silent again and again. Only the full reports are limited now, and to sixteen.
+
+**A second one.** A report counted as late only once it had ended. A leader that was stuck for seconds had ended none, and handed over.
+
+## The failover
+
+At 600 nodes on a busy machine, a new leader spent 0.9 s of CPU reading etcd, 1.2 s opening the controller, and 0.5 s on a first flush that compared every directory and description. No map needs placement or those comparisons.
+So they are now the first *plan*, beside which maps are served. Six stretches of the catalog are read side by side, and without pages, since etcd counts all the remaining keys for each page. A call for maps is held during the load, so its caller isn't pausing when that ends.
+The controller's clock starts only when reports can be heard. Before, the nodes' 3 s of grace were partly spent by then.
+
+Followers that keep a decoded catalog would save most of what is left. That wasn't tried.
+
+## Consoles and metrics
+
+Each status counted every partition, and so did each reading of the metrics.
+
+| option | verdict |
+|---|---|
+| Keep a status for a second or two | `status --check` just after a node's stop could pass. Commands wait on it, so no |
+| Only share it, by the rule for snapshots | A count took 0.25 s. To stay under a tenth of a core, answers would take 3 s |
+| **Share it, and keep each table's counts until something that they depend on changes** | Always current. In the calm no partition is looked at |
+
+A table's counts end when one of its partitions' routes or flags change, or when any node's standing does. Every test of the controller compares the kept counts with new ones at each flush.
+While nodes come and go, each census still counts everything. The order of the busiest tables is the one thing that may be old: by 0.1 ms for each table, or 3 s with 30,000, when the loads behind it are up to 10 s old anyway.
+
+## A table that is enlarged
+
+A raised budget splits a table on the nodes that it has. The pieces are idle, and 160 of them are nothing beside a node's 500 others, so balancing left them until the load came.
+Control already evened out the partitions of [announced keys](announcements.md), whatever else the nodes hold. The same now applies to the partitions that a budget calls for, once some node has twice its share of them. The rule needs no record, so a new leader carries on.
+Giving budgets a weight in balancing was the other way. It wasn't built: most budgets are far above their tables' load, and would outweigh what is real.
+
+## Directories and deposits
+
+Both are sent again and again with small changes, so both now use zstd with the earlier version as its dictionary (package `delta`).
+
+**A directory** lists a table's hosts and goes to each of them. A report names the wide ones that its node remembers, by digest, and control answers with a patch. So control keeps nothing about any node, and a lost answer or an election costs one whole directory. A node still writes the whole to its disk, and directories of under 1 KB are sent as they are.
+
+**A large deposit** is a sealed base and a sealed difference. A keeper that has the base is sent only the difference, and stores both, so each deposit on a disk is still whole and the escrow's proofs stand. A chain of differences would have been smaller, and would have made a gap possible. A new base is taken once the differences have cost as much as one.
+
+## Routers that restart without control (K29)
+
+That stays open. `deploy/` now avoids causing it. Kubernetes stops a router only once a new one is ready, and one disruption budget covers control and routers together. The systemd unit's stop waits up to ten minutes while the router says that it is out of touch, which it does after 10 s. Neither has been run under its manager.
