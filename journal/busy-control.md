@@ -3,8 +3,6 @@
 [The full-size run](full-size.md#restarted-routers-waited-for-maps) showed that control couldn't give restarted routers their maps. `heatsink-lab scale control` then showed more: three real control processes among stand-in nodes and routers, with 50 tables for each node.
 This page has what was changed, and why. [The roll call](proven-keepers.md) has a page of its own.
 
-RESULTS
-
 ## Starting routers (F60)
 
 Each router listed the busiest tables, which held the controller for 30 to 45 ms, and then asked for every map by name. Two hundred of them got nothing, gave up after 5 s, and control still did the work.
