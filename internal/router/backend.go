@@ -46,7 +46,7 @@ func newBackend(ctx context.Context, control wire.ControlClient, dispatcher *dis
 }
 
 // Control implements dynamo.Backend.
-func (b *backend) Control() wire.ControlClient { return b.control }
+func (b *backend) Control() wire.ControlClient { return levelledControl{b.control, b.gate} }
 
 // Clock implements dynamo.Backend.
 func (b *backend) Clock() *clock.Clock { return &b.date }

@@ -44,7 +44,7 @@ func (ls *Levels) Require(now time.Duration, feature level.Level) error {
 	case ls.current == 0:
 		return status.Error(codes.Unavailable, "control has yet to hear from the nodes")
 	}
-	return invalid("this needs cluster level %d, and the cluster is at level %d: an operator must finish the upgrade, with \"heatsink upgrade --finish\"", feature, ls.current)
+	return invalid("%s", level.Lacking(feature, ls.current))
 }
 
 func (ls *Levels) allows(feature level.Level) bool { return ls.current >= feature }

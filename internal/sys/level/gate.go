@@ -79,3 +79,8 @@ func (g *Gate) Meet(theirs, theirNewest Level) error {
 	}
 	return g.Raise(theirs)
 }
+
+// Lacking tells a user why a feature can't be used yet.
+func Lacking(feature, at Level) string {
+	return fmt.Sprintf(`this needs cluster level %d, and the cluster is at level %d: an operator must finish the upgrade, with "heatsink upgrade --finish"`, feature, at)
+}
