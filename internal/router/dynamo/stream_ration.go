@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// While a router has calls for single items, consumers get a sixteenth of its cores, and at least a quarter of one.
-	rationedShare, leastRationedCores = 1.0 / 16, 0.25
+	// While a router has calls for single items, consumers get 1/32 of its cores, and at least a quarter of one.
+	rationedShare, leastRationedCores = 1.0 / 32, 0.25
 	// They may use this much ahead of that, so that a consumer which pauses between polls isn't kept waiting.
 	rationAhead = 20 * time.Millisecond
 	// A poll costs about so much besides the work that is timed, and each of its reads so much.
 	pollCost, readCost = 100 * time.Microsecond, 25 * time.Microsecond
+	// A poll that has a backlog to read costs about so much.
+	backlogCost = 2 * time.Millisecond
 	// pollsInHand bounds one access key's, each of which may hold a few megabytes.
 	pollsInHand = 128
 )
@@ -30,12 +32,16 @@ type ration struct {
 }
 
 func newRation(cores int) *ration {
-	return &ration{cores: max(leastRationedCores, rationedShare*float64(cores)), turns: lane.New(1, callsWaiting)}
+	return &ration{cores: max(leastRationedCores, rationedShare*float64(cores)), turns: lane.New(1, 0)}
 }
 
-// await reports whether the flow's turn has come in time.
-func (r *ration) await(flow queue.Flow, giveUp time.Time) bool {
-	if !r.turns.Enter(queue.Request{Flow: flow, Cost: 1}, giveUp) {
+// await reports whether a consumer's turn has come in time. Its shards that have caught up take turns apart from those with a backlog, which would delay them.
+func (r *ration) await(consumer uint64, caughtUp bool, giveUp time.Time) bool {
+	turn := queue.Request{Flow: queue.Flow{ID: consumer}, Cost: int64(pollCost)}
+	if !caughtUp {
+		turn.ID, turn.Cost = ^consumer, int64(backlogCost)
+	}
+	if !r.turns.Enter(turn, giveUp) {
 		return false
 	}
 	defer r.turns.Leave()

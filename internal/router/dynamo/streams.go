@@ -176,7 +176,7 @@ func (r *recordsCall) answer(limit int) error {
 	}
 	defer leave()
 	r.rationed = r.server.pacer.sinceCompany(time.Now()) < companyLasts
-	if r.rationed && !r.server.ration.await(queue.Flow{ID: r.table.id ^ xxhash.Sum64String(r.caller.Id)}, giveUp) {
+	if r.rationed && !r.server.ration.await(r.table.id^xxhash.Sum64String(r.caller.Id), r.from.CaughtUpMs != 0, giveUp) {
 		return errReadingTooMuch
 	}
 	defer r.rest(0)
