@@ -36,7 +36,7 @@ A poll works in rounds, and is pure, so the simulation runs it ([`router/stream`
 
 A transaction is acknowledged when its anchor is written, and its locked items follow. If the stream was disabled in between, those items had no records, though the write was acknowledged before the call. It was found while writing down the promise. The simulation then showed it in 2 seeds of 20, once it disabled the bank's stream twice a second.
 
-Filing the record in the ended era is no cure, since consumers may have seen that end. So a leader waits for the locks that it holds before it logs the settings that end its history (`shard/history_end.go`). Control refuses to enable the next stream until then, or a partition could skip the ending. Resharding needs no wait, since the record goes to a child shard. All 20 seeds pass with that.
+Filing the record in the ended era is no cure, since consumers may have seen that end. So a leader waits for the locks that it holds before it logs the settings that end its history (`shard/history_end.go`). (That first missed merges, which take the later side's settings. An independent test found it.) Control refuses to enable the next stream until then, or a partition could skip the ending. Resharding needs no wait, since the record goes to a child shard. All 20 seeds pass with that.
 
 ## Checks
 
@@ -51,5 +51,22 @@ One torture of every fault read 122,792 records of four tables through 387 split
 No budget pays for reading, so three things bound it.
 
 - A consumer that has caught up waits until 20 ms after its last page. The date is in its iterator, so one that pauses by itself loses nothing, and no record is delayed on its way out.
-- While a router has calls for single items, streams get a sixteenth of its cores, in turns by key and table.
+- While a router has calls for single items, streams get a ration of its cores, in turns by key and table.
 - A reply from a node has at most 128 KiB, since it holds up what is behind it on that connection.
+
+A page first allocated four times its size: the reply, a copy of each row, room for each old image even when there was none, and the response at each doubling. Decoding in place and sizing once cut a router's allocations in one tournament from 1,680 MB to 1,050, with its CPU unchanged at 0.79 cores.
+
+## Measured
+
+`heatsink bench streams --preset quick` on an idle machine, three runs, with a ration of half a core at each of two routers. Of the five greedy consumers, three follow all 40 shards without a pause, and two start over whenever they have caught up.
+
+| | no stream | a stream, unread | five greedy consumers |
+|---|--:|--:|--:|
+| Routers' cores | 0.87–0.97 | 0.89–0.92 | 2.25 |
+| Nodes' cores | 3.3–3.7 | 3.6–3.7 | 4.7–4.8 |
+| Polls and records a second | | | 3,000 and 83,000 |
+| Bystanders' p99 in the surge, over that without | | 0.96, 1.11, 0.93 | **1.36, 1.28, 1.33** |
+
+One pair of runs has a 90% interval of about ±50%, but all three agree. None of 87,000 bystanders was refused. **The target of 1.1 was missed, and the readers are the cause, not the rows.** The slowest 1% gained about 0.4 ms between client and router, and 0.4 ms between router and node. They gained next to nothing in the nodes' queues. So the routers' ration was cut to a fifth of a core. It can't go much lower: a record of 1 KB costs a router about 7 µs, so one consumer at the target of 20,000 a second needs 0.14 cores.
+
+A record was readable in 30 ms at p99, of which 20 are the gap between polls. At 20,000 writes a second into one shard that was 62, 66 and 179 ms, with the load generator itself 4 to 8 ms late. One consumer read a backlog at 36,000 to 39,000 records a second. On a machine with four times more work than cores, the same busy shard fell 6 s behind within 7 s: reading is background work, and gives way.
