@@ -26,3 +26,29 @@ Reading the prototype, we found a bug that no test showed. The store counts what
 
 The tests that fail every call on the disk, and the power cuts, are unchanged, except that those which flush or compact Pebble directly drain first. Otherwise they would have made emptier files.
 
+## What it gains
+
+Builds ran side by side on an idle machine, as in [naps](naps.md#raw-calls-or-ordinary-ones).
+
+| nodes' CPU for a request, µs | without | with |
+|---|---|---|
+| At 5,000 a second, on five cores | 472, 468, 475 | 450, 444, 455 |
+| On six | 458, 463, 464 | 438, 452, 449 |
+| At the peak | 62, 65, 58 | **64**, 60, 57 |
+
+That is 4% at the fixed rate, and about as much at the peak if each run is set against its own router. The p99 at 5,000 was 5.2, 5.5, 4.7, 6.1, 4.2 and 4.3 ms, against 6.4, 5.3, 4.9, 6.2, 4.2 and 4.0.
+
+## The smaller savings, which were left out
+
+Each was tried on top of huge pages, naps and gathered writes, in three rounds side by side. The figure is the nodes' CPU over that of the same run's router, which the change doesn't touch, as a change from the build beside it. They are in [one patch, behind switches](../experiments/cheaper-nodes/small-savings.patch).
+
+| | at the peak, % | at 5,000 a second, % | why it was left out |
+|---|---|---|---|
+| Fewer allocations for keys | +5, +2, −2 | −2, 0, −1 | It doesn't show. |
+| One log entry for a turn's writes | −2, −1, −2 | −1, +1, +2 | It hardly shows, and an entry is now also what a stream dates. |
+| An item cache eight times as large | −7, +5, −7 | +2, +1, −2 | The benchmark's items happen to fit in it, and it takes 64 MiB a shard. |
+| `O_DIRECT` with `O_DSYNC` | +5, +2, −3 | −1, −3, −4 | Unscaled it is 1%. Catch-ups would read the disk, and the writes would pass by the tests' failing disk. |
+| **A filter of all request IDs, and writes evaluated in their own turn** | −10, −4, −6 | −4, −2, −3 | See below. |
+
+The last one shows. But as tried, the filter is filled by a scan at each start and never forgets, a key that it misses would apply a write twice, and the simulation's store has none, so no seed would take the new path. In a cell, all reads of the store but those of items were under 1% of a node's CPU.
+It needs a filter for each of the two volumes of IDs, dropped with its volume, and a simulated store that answers the same question. That is the next saving to build.

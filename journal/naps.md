@@ -1,6 +1,6 @@
 # Naps: why they lost, and what made them safe
 
-**Decision.** A busy loop, and a node's syncer, wait in the kernel for up to 3 ms without telling Go's scheduler. They yield once before the first such *nap*, and then every 5 ms. They nap only while that has lately paid.
+**Decision.** A busy loop, and a node's syncer, wait in the kernel for up to 9 ms without telling Go's scheduler. They yield once before the first such *nap*, and then every 5 ms. They nap only while that has lately paid.
 
 ## The problem
 
@@ -43,3 +43,38 @@ Builds ran side by side on an idle machine, each on its own eight cores, drawn a
 
 At the peak they change nothing. A router there has 75 requests a second, and lost even by raw naps. They began after any two short waits, which is one request, and so each ended in vain, with a yield and a sleep. Now a waiter keeps a score, in which a wait that is too long costs as much as four short ones gain.
 
+## How long a nap may be
+
+With that score, beside huge pages and gathered writes, in `--preset streams`:
+
+| | nodes, µs | routers, µs | p99, ms |
+|---|---|---|---|
+| None of the three | 989, 946, 908 | 470, 431, 408 | 8.2, 7.2, 4.0 |
+| Naps of 3 ms | 833, 714, 696 | 472, 415, 399 | **15.6, 8.0, 4.5** |
+| **9 ms** | 791, 713, 663 | 456, 409, 377 | **9.6**, 5.6, 3.7 |
+| 30 ms, with a yield as seldom | 852, 750, 715 | 446, 382, 365 | **13.4**, 5.2, 4.0 |
+
+The host withheld much CPU in the first round.
+
+## Few cores, and shared ones
+
+That is the shape in which a mistake with Go's scheduler should show. Each build ran `bench tournament --preset laptop,quick,retries --procs 2` on six cores, beside two busy loops, with its collector as usual. No bystander was refused.
+
+| bystanders' reads, p99 in ms | in the calm | in the surge |
+|---|---|---|
+| No naps | 4.2, 2.1, 2.0 | 11.9, 8.4, 9.0 |
+| Raw naps alone | 2.7, **4.3**, 2.3 | 11.5, **17.6**, 8.2 |
+| As they were, with no yield | 2.8, 2.0, 2.1 | 11.6, 7.8, 4.5 |
+| None of the three, two at a time | 3.9, 3.8, 2.9, 2.0, 1.9, 1.7 | 8.9, 12.4, 14.3, 9.1, 8.1, 7.7 |
+| All three, with naps of 3 ms | 3.3, 3.8, 1.7, 1.8, 1.9, **3.9** | **18.3**, 11.8, 5.4, 8.3, 4.6, **12.6** |
+
+**These can't tell the builds apart**, and they don't show the old fault either, probably because a process that never sleeps never meets it. So the benchmark above is the only evidence for the cause. Hot keys waited 1.4 to 3.1 s in every build.
+
+Two clusters on the same five cores of an overloaded machine, one with ordinary naps and one with none, had a calm p99 of 10 to 18 ms with them, which was lower in all five pairs, and the same surge. They refused 13 bystanders with naps and 6 without. [A cell on separate machines](where-the-time-goes.md#the-nodes-changes-on-one-cell) came next.
+
+## A sleep's alarm
+
+A loop that sleeps had set a deadline on Go's poller. Setting one of Go's timers wakes a second thread if none is in the poller, and the loop's thread has just left it. A `timerfd` among the loop's own sockets now ends the sleep.
+With two clusters on the same busy cores, and 50 requests a second for each router, routers' wake-ups fell from 6.8 or 6.9 to between 5.4 and 5.8, and their CPU from 492, 522 and 522 µs to 442, 455 and 480. Nodes woke 4% more often, for no CPU that shows.
+
+At first the timer was exact, and nodes took up to 4% more. Most of their short alarms are for an answer that comes first, so it now rounds up to a millisecond, as Go did.

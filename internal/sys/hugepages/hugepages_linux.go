@@ -11,6 +11,7 @@ package hugepages
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 	"os"
 	"slices"
 	"strings"
@@ -28,8 +29,11 @@ const (
 	missingShare = 8
 	// It asks so often whether the process has touched so many huge pages' worth of new memory.
 	lookEvery, grownBy = time.Second, 2
-	// After a search of its memory, it rests so many times as long. That matters with a cache of many gigabytes.
-	restRatio = 200
+	// A thread that touches a page while it is being copied, or faults on any, waits for about a millisecond.
+	// So the goroutine rests so many times as long as it has worked, which keeps such waits out of the 99th percentile.
+	restRatio = 300
+	// longestRest is for a process that was paused at its work.
+	longestRest = time.Minute
 )
 
 // Keep collapses pages until ctx ends. No failure matters, since small pages are only slower.
@@ -37,17 +41,43 @@ func Keep(ctx context.Context) {
 	if !allowed() {
 		return
 	}
-	var c collapser
-	for faults, rest := int64(0), lookEvery; wait.For(ctx, rest); {
+	program, _ := os.Executable()
+	for at := range pagesOf(func(m *procfs.ProcMap) bool { return m.Pathname == program && m.Perms.Execute }) {
+		collapse(at) // at once, since no request has come yet. All the program's processes share these
+	}
+	var done map[uintptr]bool
+	for faults := int64(0); wait.For(ctx, lookEvery); {
 		var usage unix.Rusage
-		if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || usage.Minflt-faults < int64(grownBy*smallPages) {
+		if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil && usage.Minflt-faults >= int64(grownBy*smallPages) {
+			faults, done = usage.Minflt, collapseMemory(ctx, done)
+		}
+	}
+}
+
+// collapseMemory takes and returns the pages that have been dealt with, since even a request that has nothing to do interrupts other cores.
+// It forgets those that have been given back to the kernel.
+func collapseMemory(ctx context.Context, before map[uintptr]bool) map[uintptr]bool {
+	done, began := make(map[uintptr]bool, len(before)), time.Now()
+	rest := func() bool {
+		defer func() { began = time.Now() }()
+		return wait.For(ctx, min(restRatio*time.Since(began), longestRest))
+	}
+	for at := range nearlyFull {
+		if done[at] = before[at]; done[at] {
 			continue
 		}
-		began := time.Now()
-		pages := worthCollapsing()
-		faults, rest = usage.Minflt, max(lookEvery, restRatio*time.Since(began))
-		c.collapse(pages)
+		if done[at] = collapse(at); !rest() {
+			break
+		}
 	}
+	rest()
+	return done
+}
+
+// collapse returns false if it is worth trying again.
+func collapse(at uintptr) (settled bool) {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, at, size, unix.MADV_COLLAPSE)
+	return errno == 0 || errno == unix.EINVAL
 }
 
 // allowed heeds an operator who has switched huge pages off. The kernel would collapse them all the same.
@@ -58,57 +88,43 @@ func allowed() bool {
 
 var smallPages = size / os.Getpagesize()
 
-// worthCollapsing returns the addresses of the program's code, which all its processes share, and of the memory that is nearly full.
-func worthCollapsing() (pages []uintptr) {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil
-	}
-	pageMap, err := os.Open("/proc/self/pagemap") // systemd's filter for services forbids mincore
-	if err != nil {
-		return nil
-	}
-	defer pageMap.Close()
-	mappings, _ := self.ProcMaps()
-	program, _ := self.Executable()
-	entries := make([]byte, smallPages*entrySize)
-	for _, m := range mappings {
-		code, memory := m.Pathname == program && m.Perms.Execute, m.Inode == 0 && m.Perms.Write
-		for at := (m.StartAddr + size - 1) &^ (size - 1); (code || memory) && at+size <= m.EndAddr; at += size {
-			if code || isNearlyFull(pageMap, at, entries) {
-				pages = append(pages, at)
+// pagesOf yields the address of each huge page that fits in some of the process's mappings.
+func pagesOf(wanted func(*procfs.ProcMap) bool) iter.Seq[uintptr] {
+	return func(yield func(uintptr) bool) {
+		self, err := procfs.Self()
+		if err != nil {
+			return
+		}
+		mappings, _ := self.ProcMaps()
+		for _, m := range mappings {
+			for at := (m.StartAddr + size - 1) &^ (size - 1); wanted(m) && at+size <= m.EndAddr; at += size {
+				if !yield(at) {
+					return
+				}
 			}
 		}
 	}
-	return pages
 }
 
-// The page map has an entry for each small page.
-const entrySize, present = 8, 1 << 63
-
-func isNearlyFull(pageMap *os.File, at uintptr, entries []byte) bool {
-	_, err := pageMap.ReadAt(entries, int64(at/size)*int64(len(entries)))
-	missing := 0
-	for entry := range slices.Chunk(entries, entrySize) {
-		if binary.NativeEndian.Uint64(entry)&present == 0 {
-			missing++
+// nearlyFull yields the pages of memory that are so, and looks at each only as its turn comes.
+func nearlyFull(yield func(uintptr) bool) {
+	const entrySize, present = 8, 1 << 63         // the map has an entry for each small page
+	pageMap, err := os.Open("/proc/self/pagemap") // systemd's filter for services forbids mincore
+	if err != nil {
+		return
+	}
+	defer pageMap.Close()
+	entries := make([]byte, smallPages*entrySize)
+	for at := range pagesOf(func(m *procfs.ProcMap) bool { return m.Inode == 0 && m.Perms.Write }) {
+		_, err := pageMap.ReadAt(entries, int64(at/size)*int64(len(entries)))
+		missing := 0
+		for entry := range slices.Chunk(entries, entrySize) {
+			if binary.NativeEndian.Uint64(entry)&present == 0 {
+				missing++
+			}
+		}
+		if err == nil && missing <= smallPages/missingShare && !yield(at) {
+			return
 		}
 	}
-	return err == nil && missing <= smallPages/missingShare
-}
-
-// A collapser remembers the pages that it has dealt with, since even a request that has nothing to do interrupts other cores.
-// It forgets one that it sees to have been given back to the kernel.
-type collapser struct{ done map[uintptr]bool }
-
-func (c *collapser) collapse(pages []uintptr) {
-	done, scarce := make(map[uintptr]bool, len(pages)), false
-	for _, at := range pages {
-		if done[at] = c.done[at]; !done[at] && !scarce {
-			_, _, errno := unix.Syscall(unix.SYS_MADVISE, at, size, unix.MADV_COLLAPSE)
-			scarce = errno == unix.ENOMEM || errno == unix.EBUSY // so that memory is compacted in vain only once
-			done[at] = errno == 0 || errno == unix.EINVAL        // which means never
-		}
-	}
-	c.done = done
 }

@@ -24,7 +24,7 @@ func TestOnlyMemoryThatIsNearlyFullIsCollapsed(t *testing.T) {
 			aligned[i*size+page*size/smallPages] = 1
 		}
 	}
-	chosen := worthCollapsing()
+	chosen := slices.Collect(nearlyFull)
 	for i, n := range missing {
 		if got := slices.Contains(chosen, address(aligned[i*size:])); got != (n <= smallPages/missingShare) {
 			t.Errorf("with %d of %d pages missing, it was chosen: %v", n, smallPages, got)
