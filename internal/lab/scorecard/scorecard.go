@@ -30,6 +30,8 @@ type Config struct {
 	First    uint64             `help:"The first seed. By default a fresh one."`
 	Shapes   *regexp.Regexp     `placeholder:"REGEXP" help:"Only the shapes whose names match."`
 	Announce []sim.Announcement `default:"none,right" enum:"none,right,listed,half,wide" help:"What the table's owner announces, with a table for each: none; the right keys, by a prefix; those keys listed, and so spread; half of them; or a wide set, with three in four of the bystanders, who are then left out of the figures."`
+	Budget   float64            `placeholder:"UNITS" help:"Play the shapes at a ceiling of 10,000, and multiplied to about this budget. By default they are small, with a ceiling of 500."`
+	Clients  sim.Clients        `default:"separate" enum:"separate,pooled,unpooled" help:"Who sends the requests: a connection for each; game servers with an SDK's retries and a pool of 50 connections; or those with no limit on their connections."`
 	Save     string             `type:"path" placeholder:"FILE" help:"Save the scores, for a later --compare."`
 	Compare  string             `type:"existingfile" placeholder:"FILE" help:"Play the seeds of this saved run, and show what has changed."`
 }
@@ -59,9 +61,14 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 		card.First, card.Seeds = before.First, before.Seeds
 	}
 	var shapes []sim.Opening
+	all := sim.Shapes()
+	if cfg.Budget > 0 {
+		all = sim.ShapesAt(cfg.Budget)
+	}
 	for _, announcement := range cfg.Announce {
-		for _, shape := range sim.Shapes() {
+		for _, shape := range all {
 			if cfg.Shapes == nil || cfg.Shapes.MatchString(shape.Name) {
+				shape.Scenario = cfg.Clients.Send(shape.Scenario)
 				shape.Announce = announcement
 				shapes = append(shapes, shape)
 			}

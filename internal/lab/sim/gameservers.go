@@ -14,13 +14,14 @@ const (
 
 // A gameServer sends its share of all the requests through one pool. So requests that wait hold up the others, and a queue at a leader can grow only so far.
 type gameServer struct {
+	unpooled          bool
 	inUse, quotaSpent int
 	waiting           []func()
 }
 
 // connect calls send once a connection is free.
 func (g *gameServer) connect(send func()) {
-	if g.inUse == poolSize {
+	if g.inUse == poolSize && !g.unpooled {
 		g.waiting = append(g.waiting, send)
 		return
 	}

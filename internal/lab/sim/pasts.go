@@ -35,13 +35,11 @@ func steadyMatches(keys int) Scenario {
 // growingItems has those keys' items grow from one unit to eight, which is not yet large.
 func growingItems(keys int) Scenario {
 	s := steadyMatches(keys)
-	traffic := s.Traffic
-	s.Script = func(seed uint64) []Request { return grow(traffic, seed) }
+	s.Amend = grow
 	return s
 }
 
-func grow(t Traffic, seed uint64) []Request {
-	script := t.Arrivals(seed)
+func grow(t Traffic, script []Request) []Request {
 	for i, r := range script {
 		if r.Class == Hot && r.At >= t.SurgeAt {
 			script[i].Units = 8

@@ -80,7 +80,10 @@ func TestKeysWithAPastGetNoPlayerRefusedInACrowd(t *testing.T) {
 	besideACrowd := growingItems(3)
 	matches, crowd := besideACrowd.Traffic, Traffic{Duration: 27 * second, Writes: 1, SurgeAt: 15 * second, Hot: 900, HotKeys: 200}
 	matches.Hot = 40
-	besideACrowd.Script = func(seed uint64) []Request { return append(grow(matches, seed), crowd.Arrivals(^seed)...) }
+	besideACrowd.Amend = nil
+	besideACrowd.Script = func(seed uint64) []Request {
+		return append(grow(matches, matches.Arrivals(seed)), crowd.Arrivals(^seed)...)
+	}
 	for _, shape := range []Opening{
 		shapeOf("a hundred keys heat up", heatingKeys(100, 20*second), onOneNode),
 		shapeOf("the items of slow keys grow", growingItems(200), onOneNode),

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -27,24 +26,22 @@ func retryHotKeysAroundFaults(t *testing.T, at time.Duration) {
 		"all pause":           {pause(0, long), pause(1, long), pause(2, long)},
 		"the leader crashes while its followers pause": {pause(1, long), pause(2, long), {Kind: Crash, At: at + time.Second, For: time.Minute}},
 	} {
-		for _, ownIDs := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", own IDs: ", ownIDs), func(t *testing.T) {
-				t.Parallel()
-				// A leader may find its followers silent before it has logged another write. If their disks are slow first, some write is sure to be in its log.
-				slow := func(node int) Fault { return Fault{Kind: "slow disk", Node: node, At: at - 200*ms, For: 200 * ms} }
-				inquired, unknown := false, false
-				for _, faults := range [][]Fault{faults, append([]Fault{slow(1), slow(2)}, faults...)} {
-					r := Play(t, Scenario{
-						Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 100}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1, OwnIDs: ownIDs, Faults: faults,
-						Traffic: Traffic{Duration: at + 6*time.Second, Writes: 1, Hot: 600, HotKeys: 2, Retries: 60},
-					})
-					inquired, unknown = r.Counts["request IDs inquired about"] > 0, r.Report.Outcomes["unknown"] > 0
-				}
-				if !inquired || !unknown {
-					t.Errorf("the story with slow disks needs writes that were unknown (%t), and retries that were refused (%t)", unknown, inquired)
-				}
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// A leader may find its followers silent before it has logged another write. If their disks are slow first, some write is sure to be in its log.
+			slow := func(node int) Fault { return Fault{Kind: "slow disk", Node: node, At: at - 200*ms, For: 200 * ms} }
+			inquired, unknown := false, false
+			for _, faults := range [][]Fault{faults, append([]Fault{slow(1), slow(2)}, faults...)} {
+				r := Play(t, Scenario{
+					Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 100}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1, Faults: faults,
+					Traffic: Traffic{Duration: at + 6*time.Second, Writes: 1, Hot: 600, HotKeys: 2, Retries: 60},
+				})
+				inquired, unknown = r.Counts["request IDs inquired about"] > 0, r.Report.Outcomes["unknown"] > 0
+			}
+			if !inquired || !unknown {
+				t.Errorf("the story with slow disks needs writes that were unknown (%t), and retries that were refused (%t)", unknown, inquired)
+			}
+		})
 	}
 }
 
@@ -54,6 +51,5 @@ func TestACheckedRefusalWaitsForOnlyOneReadOfAColdDisk(t *testing.T) {
 		return
 	}
 	s, _ := scenarioOf(firstColdSeed + 1)
-	s.OwnIDs = true
 	Play(t, s)
 }

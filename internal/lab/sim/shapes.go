@@ -95,9 +95,8 @@ func burstShapes() []Opening {
 		// The surge lasts for 2 s in every 8, so its keys have been forgotten each time.
 		shapeOf("waves", smallOpening(), lasting(33*second), func(s *Scenario, t *Traffic) {
 			t.Ramp, t.Hot, t.Returning = 0, 1500, 0.5
-			whole := *t
-			s.Script = func(seed uint64) []Request {
-				return slices.DeleteFunc(whole.Arrivals(seed), func(r Request) bool { return r.Class == Hot && (r.At-whole.SurgeAt)%(8*second) > 2*second })
+			s.Amend = func(t Traffic, all []Request) []Request {
+				return slices.DeleteFunc(all, func(r Request) bool { return r.Class == Hot && (r.At-t.SurgeAt)%(8*second) > 2*second })
 			}
 		}),
 	}
