@@ -31,6 +31,7 @@
 //
 //   - earlierWrites: the last writes of deleted tables, whose copies the next table of that name must refuse.
 //   - tableSet: the tables, and the tombstones of deleted ones.
+//   - Maps: the tables' maps in portions, as routers load them.
 //   - tallies: what each limited key's tables take, kept up as they change.
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - Limits: whether a call would take an access key's tables past its limits.
@@ -40,6 +41,7 @@
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - preparations: the events that owners have announced, and the next step toward spreading their keys.
+//   - streams: the tables that have streams, whose eras it begins and forgets.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
 //
 // Backups, in backup*.go.

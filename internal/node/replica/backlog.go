@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -27,7 +28,9 @@ type backlog struct {
 	weighedFrom, weighedTo, weight uint64
 }
 
-func (b *backlog) beginAt(st *wire.PartitionState) { b.bytes, b.fence = st.Bytes, st.Fence }
+func (b *backlog) beginAt(st *wire.PartitionState) {
+	b.bytes, b.fence = partition.StoredBytes(st), st.Fence
+}
 
 // reviewBacklogs ends a Flush. A leader that has a full disk, or a follower with one, has a Flush about every second.
 func (fs *followers) reviewBacklogs(now time.Duration) {
@@ -53,13 +56,13 @@ func (fs *followers) reviewBacklogs(now time.Duration) {
 // Its snapshot must fit beside its old copy, and it can't be asked. So it is taken to have the room that the leader would have without logs.
 func (fs *followers) shouldGiveUp(f *follower) bool {
 	const slack = 2 // a snapshot also has the results of writes, and indexes
-	return !fs.alive(fs.member(f)) && !f.full() && !fs.haveRoom(wire.Fullness_FULL) && fs.host.RoomWithoutLogs() > slack*max(fs.state.Bytes, 0)
+	return !fs.alive(fs.member(f)) && !f.full() && !fs.haveRoom(wire.Fullness_FULL) && fs.host.RoomWithoutLogs() > slack*partition.StoredBytes(fs.state)
 }
 
 // wouldFree reports whether a backlog is worth the reserve of the follower's disk: it is small, and it either deletes
 // more than it takes, or forgets request IDs and adds no items. Forgetting raises the fence, and little else does.
 func (fs *followers) wouldFree(f *follower) bool {
-	shrunk, forgot := f.backlog.bytes-fs.state.Bytes, f.backlog.fence != fs.state.Fence
+	shrunk, forgot := f.backlog.bytes-partition.StoredBytes(fs.state), f.backlog.fence != fs.state.Fence
 	if shrunk < 0 || shrunk == 0 && !forgot || f.holds() < fs.log.record.Truncated {
 		return false
 	}

@@ -117,11 +117,14 @@ func (m *Step) CloneVT() *Step {
 	r.Follows = m.Follows
 	r.Begun = m.Begun
 	r.TablePrice = m.TablePrice
+	r.Reservation = m.Reservation
+	r.WouldReserve = m.WouldReserve
 	r.WholePrice = m.WholePrice
 	r.Unquoted = m.Unquoted
 	r.Refunds = m.Refunds
 	r.OtherDigest = m.OtherDigest
 	r.Anchor = m.Anchor.CloneVT()
+	r.AfterUs = m.AfterUs
 	r.Cuts = m.Cuts.CloneVT()
 	if rhs := m.Reasons; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -253,6 +256,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	}
 	r := new(Commitment)
 	r.Attempt = m.Attempt
+	r.CommitUs = m.CommitUs
 	if rhs := m.Locked; rhs != nil {
 		tmpContainer := make([]*Party, len(rhs))
 		for k, v := range rhs {
@@ -505,7 +509,16 @@ func (this *Step) EqualVT(that *Step) bool {
 	if this.Refunds != that.Refunds {
 		return false
 	}
+	if this.AfterUs != that.AfterUs {
+		return false
+	}
 	if this.PlainDigest != that.PlainDigest {
+		return false
+	}
+	if this.Reservation != that.Reservation {
+		return false
+	}
+	if this.WouldReserve != that.WouldReserve {
 		return false
 	}
 	if this.Begun != that.Begun {
@@ -686,6 +699,9 @@ func (this *Commitment) EqualVT(that *Commitment) bool {
 				return false
 			}
 		}
+	}
+	if this.CommitUs != that.CommitUs {
+		return false
 	}
 	if string(this.Reasons) != string(that.Reasons) {
 		return false
@@ -1051,6 +1067,26 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.WouldReserve {
+		i--
+		if m.WouldReserve {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Reservation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reservation))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.PlainDigest {
 		i--
 		if m.PlainDigest {
@@ -1062,6 +1098,13 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.AfterUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Refunds {
 		i--
@@ -1472,6 +1515,11 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.CommitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Locked) > 0 {
 		for iNdEx := len(m.Locked) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Locked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1729,7 +1777,16 @@ func (m *Step) SizeVT() (n int) {
 	if m.Refunds {
 		n += 2
 	}
+	if m.AfterUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterUs))
+	}
 	if m.PlainDigest {
+		n += 3
+	}
+	if m.Reservation != 0 {
+		n += 10
+	}
+	if m.WouldReserve {
 		n += 3
 	}
 	if m.Begun {
@@ -1869,6 +1926,9 @@ func (m *Commitment) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitUs))
 	}
 	l = len(m.Reasons)
 	if l > 0 {
@@ -2715,6 +2775,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refunds = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterUs", wireType)
+			}
+			m.AfterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
@@ -2735,6 +2814,36 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PlainDigest = bool(v != 0)
+		case 105:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reservation", wireType)
+			}
+			m.Reservation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reservation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 106:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WouldReserve", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WouldReserve = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
@@ -3583,6 +3692,25 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitUs", wireType)
+			}
+			m.CommitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)
@@ -4711,6 +4839,25 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Refunds = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterUs", wireType)
+			}
+			m.AfterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
@@ -4731,6 +4878,36 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PlainDigest = bool(v != 0)
+		case 105:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reservation", wireType)
+			}
+			m.Reservation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reservation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 106:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WouldReserve", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WouldReserve = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
@@ -5571,6 +5748,25 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitUs", wireType)
+			}
+			m.CommitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)
