@@ -23,6 +23,7 @@ const (
 type waiting struct {
 	tickets   []*Ticket
 	latest    map[uint64]time.Duration // the last place of each flow
+	pools     pools
 	retryAt   time.Duration
 	backlogAt time.Duration // when it last held a request that had piled up at a router
 	oneKindAt time.Duration // when one budget or both last had no queue to be watched
@@ -68,7 +69,7 @@ func (w *waiting) push(now time.Duration, tk *Ticket) (evicted *Ticket) {
 
 func (w *waiting) note(tk *Ticket) {
 	if w.latest == nil {
-		w.latest = map[uint64]time.Duration{}
+		w.latest, w.pools = map[uint64]time.Duration{}, pools{}
 	}
 	w.latest[tk.flow()] = max(w.latest[tk.flow()], tk.place)
 }

@@ -14,27 +14,44 @@ const (
 
 // A gameServer sends its share of all the requests through one pool. So requests that wait hold up the others, and a queue at a leader can grow only so far.
 type gameServer struct {
-	unpooled          bool
-	inUse, quotaSpent int
-	waiting           []func()
+	address          uint32
+	unpooled         bool
+	open, quotaSpent int
+	idle             []lease // the last to be freed is the first to be used
+	waiting          []func(lease)
 }
 
+// A lease is one use of a client's connection.
+type lease struct {
+	router *router       // that the load balancer chose as it was opened
+	freed  time.Duration // by the use before
+}
+
+func (w *world) newConnection() lease { return lease{pick(w, w.routers...), -time.Hour} }
+
 // connect calls send once a connection is free.
-func (g *gameServer) connect(send func()) {
-	if g.inUse == poolSize && !g.unpooled {
+func (g *gameServer) connect(w *world, send func(lease)) {
+	switch last := len(g.idle) - 1; {
+	case last >= 0:
+		l := g.idle[last]
+		g.idle = g.idle[:last]
+		send(l)
+	case g.open < poolSize || g.unpooled:
+		g.open++
+		send(w.newConnection())
+	default:
 		g.waiting = append(g.waiting, send)
-		return
 	}
-	g.inUse++
-	send()
 }
 
 // answered frees a request's connection, and reports whether its SDK will try again, and when.
 func (g *gameServer) answered(w *world, o *Outcome, reply *wire.Reply) (pause time.Duration, again bool) {
-	if g.inUse--; len(g.waiting) > 0 {
+	if l := (lease{w.routers[o.Router], w.now}); len(g.waiting) == 0 {
+		g.idle = append(g.idle, l)
+	} else {
 		next := g.waiting[0]
-		g.waiting, g.inUse = g.waiting[1:], g.inUse+1
-		w.soon(next)
+		g.waiting = g.waiting[1:]
+		w.soon(func() { next(l) })
 	}
 	switch {
 	case o.Admitted && o.Retries > 0:

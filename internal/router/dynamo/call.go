@@ -173,6 +173,7 @@ func (c *call) send(compiled *wire.Request, conclude func(*call) error) error {
 	c.leaveLane()
 	c.mayWait, c.sent, c.conclude = false, compiled, conclude
 	compiled.Hash, compiled.Timed = c.table.hash(compiled.Key), c.wantsTiming()
+	compiled.CameOn(c.http.Connection())
 	c.server.pacer.noteCompany(c.start)
 	sendFor(c, &c.table, compiled, c.onReply)
 	return errSent

@@ -34,12 +34,13 @@ const (
 // It has one owner at a time: its goroutine while it is attended, and otherwise an event loop, or
 // whoever is to finish its exchange. Only the atomics, and evict, are for others.
 type conn struct {
-	server *Server
-	slot   int32
-	client netip.Addr
-	socket net.Conn
-	polled *polled       // the socket, if the event loops watch it
-	stream io.ReadWriter // the socket, or TLS over it
+	server    *Server
+	slot      int32
+	clientSum uint32 // a hash of its address, which is the same at every router
+	client    netip.Addr
+	socket    net.Conn
+	polled    *polled       // the socket, if the event loops watch it
+	stream    io.ReadWriter // the socket, or TLS over it
 	// Those point here, which spares each request four misses of the cache.
 	parts struct {
 		turnTaker turnTaker
@@ -57,6 +58,7 @@ type conn struct {
 	turnsHad     uint8         // up to sparedTurns
 	answeredOnce bool          // a response has been made for it
 	heavy        bool          // the last one was Heavy
+	idled        time.Duration // before this request
 	delayed      time.Duration // for how long the router has put off reading this request
 
 	phase       atomic.Int32
@@ -256,6 +258,7 @@ func (c *conn) buffered() []byte {
 	request := bytes.TrimLeft(text, "\r\n") // some clients end a body with these
 	_, _ = in.Discard(len(text) - len(request))
 	if len(request) > 0 && c.phase.Load() == idle {
+		c.idled = time.Duration(sinceStart() - c.since.Load())
 		c.enter(reading)
 	}
 	return request

@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"bufio"
+	"math"
 	"math/bits"
 	"net/http"
 	"strconv"
@@ -103,6 +104,16 @@ func AddField[Text string | []byte](x *Exchange, name string, value Text) {
 
 // From returns the client's address.
 func (x *Exchange) From() string { return x.conn.socket.RemoteAddr().String() }
+
+// Connection returns a hash of the client's address, and for how long its connection had been idle. A new one has been for ever.
+func (x *Exchange) Connection() (client uint32, idle time.Duration) {
+	if c := x.conn; c == nil {
+		return 0, math.MaxInt64
+	} else if !c.answeredOnce {
+		return c.clientSum, math.MaxInt64
+	}
+	return x.conn.clientSum, x.conn.idled
+}
 
 // Finish sends the response. It doesn't wait for the client.
 func (x *Exchange) Finish() {

@@ -17,6 +17,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -124,6 +125,7 @@ func clientOf(socket net.Conn) netip.Addr {
 
 func (s *Server) admit(n newcomer) {
 	c := &conn{server: s, slot: n.slot, client: clientOf(n.socket), socket: n.socket, finished: make(chan struct{}, 1), interrupt: make(chan struct{}, 1)}
+	c.clientSum = crc32.ChecksumIEEE(c.client.Unmap().AsSlice())
 	if err := c.adopt(); err != nil {
 		slog.Debug("can't accept a connection", "err", err)
 		s.roster.free <- n.slot

@@ -567,6 +567,8 @@ type Request struct {
 	Readers            uint32   `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared read is made for; zero if it isn't shared. Units and shed are for each
 	Noticed            bool     `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                                 // a Notice of it has been sent, so it is no news of its key
 	Timed              bool     `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                     // the reply is to say where the time went
+	Client             uint32   `protobuf:"fixed32,100,opt,name=client,proto3" json:"client,omitempty"`                                                 // a hash of its client's address, if it holds a connection by itself. Otherwise zero
+	BackToBack         bool     `protobuf:"varint,101,opt,name=back_to_back,json=backToBack,proto3" json:"back_to_back,omitempty"`                      // it followed the last response on that connection at once
 	PageStep           PageStep `protobuf:"varint,120,opt,name=page_step,json=pageStep,proto3,enum=heatsink.v1.PageStep" json:"page_step,omitempty"`    // of a QUERY or a SCAN
 	PageAgeNs          int64    `protobuf:"varint,121,opt,name=page_age_ns,json=pageAgeNs,proto3" json:"page_age_ns,omitempty"`                         // likewise: how long ago the client first asked for this page. The oldest goes first
 	unknownFields      protoimpl.UnknownFields
@@ -935,6 +937,20 @@ func (x *Request) GetNoticed() bool {
 func (x *Request) GetTimed() bool {
 	if x != nil {
 		return x.Timed
+	}
+	return false
+}
+
+func (x *Request) GetClient() uint32 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Request) GetBackToBack() bool {
+	if x != nil {
+		return x.BackToBack
 	}
 	return false
 }
@@ -1374,7 +1390,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xd1\f\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x8b\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1433,7 +1449,10 @@ const file_request_proto_rawDesc = "" +
 	"\ronly_bad_link\x183 \x01(\bR\vonlyBadLink\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x18\n" +
 	"\anoticed\x18\x1f \x01(\bR\anoticed\x12\x14\n" +
-	"\x05timed\x18( \x01(\bR\x05timed\x122\n" +
+	"\x05timed\x18( \x01(\bR\x05timed\x12\x16\n" +
+	"\x06client\x18d \x01(\aR\x06client\x12 \n" +
+	"\fback_to_back\x18e \x01(\bR\n" +
+	"backToBack\x122\n" +
 	"\tpage_step\x18x \x01(\x0e2\x15.heatsink.v1.PageStepR\bpageStep\x12\x1e\n" +
 	"\vpage_age_ns\x18y \x01(\x03R\tpageAgeNs\"T\n" +
 	"\x04Kind\x12\a\n" +

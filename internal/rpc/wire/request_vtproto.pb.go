@@ -164,6 +164,8 @@ func (m *Request) CloneVT() *Request {
 	r.Readers = m.Readers
 	r.Noticed = m.Noticed
 	r.Timed = m.Timed
+	r.Client = m.Client
+	r.BackToBack = m.BackToBack
 	r.PageStep = m.PageStep
 	r.PageAgeNs = m.PageAgeNs
 	if rhs := m.Key; rhs != nil {
@@ -617,6 +619,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Client != that.Client {
+		return false
+	}
+	if this.BackToBack != that.BackToBack {
+		return false
 	}
 	if this.MayRepeat != that.MayRepeat {
 		return false
@@ -1362,6 +1370,26 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.BackToBack {
+		i--
+		if m.BackToBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Client != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Client))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa5
 	}
 	if len(m.Leasts) > 0 {
 		var pksize4 int
@@ -2260,6 +2288,12 @@ func (m *Request) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Client != 0 {
+		n += 6
+	}
+	if m.BackToBack {
+		n += 3
 	}
 	if m.MayRepeat {
 		n += 3
@@ -3937,6 +3971,36 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leasts", wireType)
 			}
+		case 100:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Client", wireType)
+			}
+			m.Client = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Client = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackToBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BackToBack = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)

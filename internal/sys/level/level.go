@@ -76,6 +76,9 @@ var introduced = map[Level][]string{
 		// Streams.
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
 
+		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
+		"Request.client", "Request.back_to_back",
+
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},
