@@ -43,7 +43,7 @@ func (ps pools) note(now time.Duration, client uint32, backToBack bool) {
 // seat reports whether the ticket may go on waiting. It is asked in the queue's order.
 // A key's first visit needs no seat, nor does a request that its rank lets by, or one that an outage has held up.
 func (ps pools) seat(now time.Duration, tk *Ticket, in obstacle) bool {
-	if tk.client == 0 || in != atLevel && in != atCeiling || !tk.key.Returned() || tk.piledUp() || tk.stale || tk.spared || tk.cleared {
+	if tk.client == 0 || !tk.key.Returned() || tk.piledUp() || tk.stale || tk.spared || tk.cleared {
 		return true
 	}
 	for _, id := range [...]uint32{tk.client, allClients} {
@@ -51,7 +51,7 @@ func (ps pools) seat(now time.Duration, tk *Ticket, in obstacle) bool {
 			ps[id] = &pool{since: now}
 		}
 		p := ps[id]
-		if p.seats > 0 && p.seated >= p.seats*(1+float64(now-p.cut)/float64(regrowth)) {
+		if (in == atLevel || in == atCeiling) && p.seats > 0 && p.seated >= p.seats*(1+float64(now-p.cut)/float64(regrowth)) {
 			return false
 		}
 		p.seated++
