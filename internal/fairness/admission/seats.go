@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"maps"
-	"time"
-)
+import "time"
 
 // A request that waits holds a connection that its client's other keys need. Nothing says how many connections a client may open,
 // but a pool that is full gives itself away: each request follows the last on its connection at once, since a line waits for it.
@@ -12,9 +9,9 @@ const (
 	// A pool is taken to be full after fullRun requests in a row have come back to back, over at least fullFor.
 	// The count rules out chance for a slow client, and the time for a fast one.
 	fullRun, fullFor = 16, 50 * time.Millisecond
-	// Its suspects then keep seatsKept of their places, if that comes to over leastSeats. The line behind it has drainFor to drain.
+	// Its suspects then keep seatsKept of their places, if that is over leastSeats. No cut follows for drainFor, unless it has had room since.
 	seatsKept, leastSeats, drainFor = 0.6, 3, time.Second
-	// Seats grow by that many again in regrowth, in case it was chance after all.
+	// Seats double in regrowth, in case it was chance after all.
 	regrowth = 20 * time.Second
 	// allClients stands for their pools together, each of which may have too few requests on this node to be judged.
 	allClients = 0
@@ -40,10 +37,11 @@ func (ps pools) note(now time.Duration, client uint32, backToBack bool) {
 	}
 }
 
-// seat reports whether the ticket may go on waiting. It is asked in the queue's order.
-// A key's first visit needs no seat, nor does a request that its rank lets by, or one that an outage has held up.
-func (ps pools) seat(now time.Duration, tk *Ticket, in obstacle) bool {
-	if tk.client == 0 || !tk.key.Returned() || tk.piledUp() || tk.stale || tk.spared || tk.cleared {
+// seat reports whether the ticket may go on waiting. It is asked in the queue's order, and only one whose rank is in its way can lose.
+// A key's first visit needs no seat, nor does a request that an outage has held up. And none is
+// taken away beside a line of ordinary requests, which would only fill it, and has rules of its own.
+func (ps pools) seat(now time.Duration, tk *Ticket, in obstacle, limit *pressure) bool {
+	if tk.client == 0 || !tk.key.Returned() || tk.piledUp() || tk.stale || tk.spared || tk.cleared || now-limit.lines[ordinaryLine].looked < recovery {
 		return true
 	}
 	for _, id := range [...]uint32{tk.client, allClients} {
@@ -61,12 +59,12 @@ func (ps pools) seat(now time.Duration, tk *Ticket, in obstacle) bool {
 
 // judge follows a pass through the queue.
 func (ps pools) judge(now time.Duration) {
-	maps.DeleteFunc(ps, func(_ uint32, p *pool) bool {
+	for id, p := range ps {
 		if p.run >= fullRun && now-p.since > fullFor && seatsKept*p.seated > leastSeats {
 			*p = pool{since: now + drainFor, cut: now, seats: seatsKept * p.seated}
+		} else if p.seated == 0 && (p.seats == 0 || now-p.cut > regrowth) {
+			delete(ps, id)
 		}
-		unused := p.seated == 0 && (p.seats == 0 || now-p.cut > regrowth)
 		p.seated = 0
-		return unused
-	})
+	}
 }

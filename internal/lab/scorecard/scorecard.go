@@ -33,14 +33,16 @@ type Config struct {
 	Budget   float64            `placeholder:"UNITS" help:"Play the shapes at a ceiling of 10,000, and multiplied to about this budget. By default they are small, with a ceiling of 500."`
 	Clients  sim.Clients        `default:"separate" enum:"separate,pooled,unpooled" help:"Who sends the requests: a connection for each; game servers with an SDK's retries and a pool of 50 connections; or those with no limit on their connections."`
 	Save     string             `type:"path" placeholder:"FILE" help:"Save the scores, for a later --compare."`
-	Compare  string             `type:"existingfile" placeholder:"FILE" help:"Play the seeds of this saved run, and show what has changed."`
+	Compare  string             `type:"existingfile" placeholder:"FILE" help:"Play the seeds, budget and clients of this saved run, and show what has changed."`
 }
 
 // A Card holds the scores of one run.
 type Card struct {
-	First uint64
-	Seeds int
-	Rows  []Row
+	First   uint64
+	Seeds   int
+	Budget  float64
+	Clients sim.Clients
+	Rows    []Row
 }
 
 // A Row is one shape's score under one announcement.
@@ -53,22 +55,22 @@ type Row struct {
 // Run plays the shapes on all the cores that it may use, and prints the card. It fails if a run broke a promise of safety or a limit.
 func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	debug.SetGCPercent(400) // the runs keep little and allocate much
-	card, before := Card{First: cmp.Or(cfg.First, 1000+rand.Uint64N(1e6)), Seeds: cfg.Seeds}, Card{}
+	card, before := Card{First: cmp.Or(cfg.First, 1000+rand.Uint64N(1e6)), Seeds: cfg.Seeds, Budget: cfg.Budget, Clients: cfg.Clients}, Card{}
 	if cfg.Compare != "" {
 		if err := before.load(cfg.Compare); err != nil {
 			return err
 		}
-		card.First, card.Seeds = before.First, before.Seeds
+		card.First, card.Seeds, card.Budget, card.Clients = before.First, before.Seeds, before.Budget, before.Clients
 	}
 	var shapes []sim.Opening
 	all := sim.Shapes()
-	if cfg.Budget > 0 {
-		all = sim.ShapesAt(cfg.Budget)
+	if card.Budget > 0 {
+		all = sim.ShapesAt(card.Budget)
 	}
 	for _, announcement := range cfg.Announce {
 		for _, shape := range all {
 			if cfg.Shapes == nil || cfg.Shapes.MatchString(shape.Name) {
-				shape.Scenario = cfg.Clients.Send(shape.Scenario)
+				shape.Scenario = card.Clients.Send(shape.Scenario)
 				shape.Announce = announcement
 				shapes = append(shapes, shape)
 			}

@@ -62,15 +62,41 @@ func TestNoChangeMakesTheScoresWorse(t *testing.T) {
 		{"far too many announced", sim.FarTooMany, named("slow500", "ticks3"), 0, 0},
 	} {
 		t.Run(part.name, func(t *testing.T) {
-			card, text := play(t, Config{First: 1, Seeds: 3, Shapes: part.shapes, Announce: []sim.Announcement{part.announce}})
-			var sum totals
-			for _, row := range card.Rows {
-				sum.add(row.Score)
-			}
-			if sum.requests == 0 || sum.refused > part.refused || sum.over1s > part.over1s {
-				t.Errorf("at most %d may be refused, and %d take over a second:\n%s", part.refused, part.over1s, text)
-			}
+			wantAtMost(t, Config{First: 1, Seeds: 3, Shapes: part.shapes, Announce: []sim.Announcement{part.announce}}, part.refused, part.over1s)
 		})
+	}
+}
+
+// The same ratchet at production's settings. Before suspects had seats, thousands took over a second in the first two parts.
+// Shapes that take long are left to "heatsink-lab scorecard --budget N --clients pooled".
+func TestNoChangeMakesTheScoresWorseInProduction(t *testing.T) {
+	for _, part := range []struct {
+		name            string
+		cfg             Config
+		refused, over1s int
+	}{
+		{"crowds", Config{Budget: 2000, Clients: sim.Pooled, Shapes: named("ticks3", "growing", "large-both")}, 30, 10},
+		{"slow keys", Config{Budget: 2000, Clients: sim.Pooled, Shapes: named("heating600")}, 5, 5},
+		{"announced", Config{Budget: 2000, Clients: sim.Pooled, Shapes: named("ticks3", "large-both"), Announce: []sim.Announcement{sim.Announced}}, 0, 0},
+		{"a larger budget", Config{Budget: 10_000, Clients: sim.Pooled, Shapes: named("ticks3", "opening-twice")}, 5, 0},
+		{"no pools", Config{Clients: sim.Unpooled, Shapes: named("waves", "ticks10")}, 10, 60},
+	} {
+		t.Run(part.name, func(t *testing.T) {
+			t.Parallel()
+			part.cfg.First, part.cfg.Seeds = 1, 1
+			wantAtMost(t, part.cfg, part.refused, part.over1s)
+		})
+	}
+}
+
+func wantAtMost(t *testing.T, cfg Config, refused, over1s int) {
+	card, text := play(t, cfg)
+	var sum totals
+	for _, row := range card.Rows {
+		sum.add(row.Score)
+	}
+	if sum.requests == 0 || sum.refused > refused || sum.over1s > over1s {
+		t.Errorf("at most %d may be refused, and %d take over a second:\n%s", refused, over1s, text)
 	}
 }
 

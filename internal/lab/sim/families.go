@@ -135,6 +135,7 @@ func (w *world) coldDisk(n uint64) Scenario {
 	case 1: // a few keys flood
 		s.Traffic.Writes, s.Traffic.HotKeys = 1, 6
 		s.HotLimit = s.ReadTime + 100*ms // it may wait for one job, but not for that and then its own
+		s.CheckTime = s.ReadTime
 	case 2:
 		s.Traffic.Hot = 100
 		s.Faults = []Fault{{At: time.Second, Kind: Retries}}

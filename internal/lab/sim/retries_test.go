@@ -45,11 +45,12 @@ func retryHotKeysAroundFaults(t *testing.T, at time.Duration) {
 	}
 }
 
-// This is the second run of TestSeedsWithAColdDisk, with every throttled write checked, as it is if it has an ID.
+// This is the second run of TestSeedsWithAColdDisk, with no time allowed for the check of a throttled write.
 func TestACheckedRefusalWaitsForOnlyOneReadOfAColdDisk(t *testing.T) {
 	if knownbug.Fails(t, "F330", "a hot key's request does not wait long") {
 		return
 	}
 	s, _ := scenarioOf(firstColdSeed + 1)
+	s.CheckTime = 0
 	Play(t, s)
 }
