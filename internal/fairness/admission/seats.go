@@ -9,7 +9,7 @@ const (
 	// A pool is taken to be full after fullRun requests in a row have come back to back, over at least fullFor.
 	// The count rules out chance for a slow client, and the time for a fast one.
 	fullRun, fullFor = 16, 50 * time.Millisecond
-	// Its suspects then keep seatsKept of their places, if that is over leastSeats. No cut follows for drainFor, unless it has had room since.
+	// Its suspects then keep seatsKept of their places, if that is over leastSeats. Its line has drainFor to drain before the next cut.
 	seatsKept, leastSeats, drainFor = 0.6, 3, time.Second
 	// Seats double in regrowth, in case it was chance after all.
 	regrowth = 20 * time.Second
@@ -41,15 +41,16 @@ func (ps pools) note(now time.Duration, client uint32, backToBack bool) {
 // A key's first visit needs no seat, nor does a request that an outage has held up. And none is
 // taken away beside a line of ordinary requests, which would only fill it, and has rules of its own.
 func (ps pools) seat(now time.Duration, tk *Ticket, in obstacle, limit *pressure) bool {
-	if tk.client == 0 || !tk.key.Returned() || tk.piledUp() || tk.stale || tk.spared || tk.cleared || now-limit.lines[ordinaryLine].looked < recovery {
+	if tk.client == 0 || !tk.key.Returned() || tk.piledUp() || tk.stale || tk.spared || tk.cleared {
 		return true
 	}
+	mayLose := (in == atLevel || in == atCeiling) && now-limit.lines[ordinaryLine].looked > recovery
 	for _, id := range [...]uint32{tk.client, allClients} {
 		if ps[id] == nil {
 			ps[id] = &pool{since: now}
 		}
 		p := ps[id]
-		if (in == atLevel || in == atCeiling) && p.seats > 0 && p.seated >= p.seats*(1+float64(now-p.cut)/float64(regrowth)) {
+		if mayLose && p.seats > 0 && p.seated >= p.seats*(1+float64(now-p.cut)/float64(regrowth)) {
 			return false
 		}
 		p.seated++
@@ -57,14 +58,16 @@ func (ps pools) seat(now time.Duration, tk *Ticket, in obstacle, limit *pressure
 	return true
 }
 
-// judge follows a pass through the queue.
-func (ps pools) judge(now time.Duration) {
+// judge follows a pass through the queue. It reports whether the pools are all full.
+func (ps pools) judge(now time.Duration) (allFull bool) {
 	for id, p := range ps {
-		if p.run >= fullRun && now-p.since > fullFor && seatsKept*p.seated > leastSeats {
-			*p = pool{since: now + drainFor, cut: now, seats: seatsKept * p.seated}
+		full := p.run >= fullRun && now-p.since > fullFor
+		if full && now-p.cut > drainFor && seatsKept*p.seated > leastSeats {
+			p.cut, p.seats = now, seatsKept*p.seated
 		} else if p.seated == 0 && (p.seats == 0 || now-p.cut > regrowth) {
 			delete(ps, id)
 		}
-		p.seated = 0
+		p.seated, allFull = 0, allFull || full && id == allClients
 	}
+	return allFull
 }
