@@ -100,4 +100,4 @@ The simulation's scenarios send first attempts as if they had no ID, so they nev
 - `TestSeedsWithAColdDisk`, where each of a table's jobs takes 150 to 250 ms. Hot keys' refusals took up to 390 ms, presumably because inquiries had taken all the node's 64 runners. That is why the gap doubles.
 - `TestSteadyKeysWithDearerItemsAreNotRefusedAsASurgeShifts`: one seed refused 2 of 13,469 bystanders' requests. That was not traced.
 
-With the new gaps both still fail, less often: 160 late refusals in place of 6,740 ([F330](bugs/f330-a-refusal-waits-for-a-cold-disk.md)), and 1 refused bystander. So the scenarios still send first attempts unchecked, unless they set `OwnIDs`. That understates what routers do, and is left to mend.
+With the new gaps both still fail, less often: 160 late refusals in place of 6,740 ([F330](bugs/f330-a-refusal-waits-for-a-cold-disk.md)), and 1 refused bystander. So the scenarios still send first attempts unchecked, unless they set `OwnIDs`. That understated what routers do, and has [since been mended](pools.md#first-the-scenarios-had-to-check-their-throttles).

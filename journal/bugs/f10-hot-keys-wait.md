@@ -2,6 +2,8 @@
 
 This bug is partly open. A hot key's request should be refused within 30 ms, since it holds a connection that its client's other keys need.
 
+Suspects that wait no longer fill a pool whose connections reach the routers: see [pools](../pools.md).
+
 **How it showed**, on real processes at `8412c88`, in 17 of 62 runs:
 
 - After three nodes were paused, one key held all 256 of its client's connections for 0.95 s.

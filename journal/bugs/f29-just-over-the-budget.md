@@ -37,3 +37,17 @@ We logged each wait of over 250 ms. The reasoned cause was only part of it.
 The test allows 7. Neither was kept, and the second is in [`experiments/ranking`](../../experiments/ranking).
 
 A third attempt passed the test: an early rule for [overdrawn baselines](../overdrawn-baselines.md), which set aside those of unchanged keys too. It was narrowed because it refused steady bystanders in surges.
+
+## With pools
+
+Since [suspects have seats](../pools.md), such waits seldom reach a client's other tables. These are those tables' requests that took over 100 ms, and the longest, beside a table with a budget of 2,000 and five pools (simulated, one seed):
+
+| the table's keys | its load | before | after |
+|--:|--:|---|---|
+| 500 | 1.1 | 321 of 1,607; 0.40 s | 2; 0.12 s |
+| 20,000 | 1.1 | 663; 1.3 s | 0; 0.06 s |
+| 5,000 | 1.3 | 1,292; 3.4 s | 5; 0.11 s |
+| 10,000 | 3 | 581 of 618; 10.9 s | not counted; 0.48 s |
+| 12 million | 3 | 36 of 618; 0.36 s | the same |
+
+The table's own requests still wait, and the marked test still fails.
