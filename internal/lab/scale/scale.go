@@ -1,7 +1,7 @@
 // Package scale measures one real role at production's size on one machine, among stand-ins that speak the real protocols.
 //
 // Stand-in nodes report to control, obey its orders and answer routers. They share one true map, so they need no Raft.
-// They store nothing, admit everything and never split. Stand-in routers watch, report and load maps.
+// They store nothing, admit everything and split only for a budget. Stand-in routers watch, report and load maps.
 // All stand-ins, and the load, run in the caller's process. docs/scale.md has the results.
 package scale
 
@@ -78,9 +78,11 @@ func (s Shape) with(ctx context.Context, out io.Writer, subject cluster.Role, us
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	r := &rig{Shape: s, out: out, world: newWorld(ctx), shares: newZipf(s.Tables)}
+	flags := map[cluster.Role][]string{cluster.Control: {"--backups=file://" + dir + "/backups"}}
+	flags[subject] = append(flags[subject], "--pprof")
 	r.cluster, err = cluster.Start(ctx, cluster.Config{
 		Binary: s.Binary, Dir: dir, Controls: 3, Nodes: s.Nodes,
-		Flags: map[cluster.Role][]string{subject: {"--pprof"}},
+		Flags: flags,
 		Customize: func(m *cluster.Member) error {
 			if m.Role == subject {
 				m.CPUs = s.CPUs

@@ -203,6 +203,7 @@ func (c *control) send(m *machine, commands []controller.Command) {
 	ops := make([]*wire.AdminOp, len(commands))
 	for i, command := range commands {
 		ops[i] = command.Op.CloneVT()
+		w.histories.shorten(ops[i])
 	}
 	var results []*wire.AdminResult
 	w.call(c.host, m.host, callTimeout, func(answer func(bytes int)) {
@@ -288,7 +289,7 @@ func (p *process) report(full bool) {
 	report.PaceNs, report.Slow = int64(liveness.Pace(p.tracker.Lateness())), p.tracker.Slow()
 	report.Membership = p.machine.membership
 	if full {
-		report.Nodes, report.Deposits = p.machine.allNodes, p.machine.disk.deposits
+		report.Nodes, report.Deposits, report.FirstBoot = p.machine.allNodes, p.machine.disk.deposits, p.incarnation.First
 	}
 	report.QueueingNs = int64(p.congestion.Queueing(p.now()))
 	left := len(p.workers)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"heatsink/internal/node/store"
-	"heatsink/internal/rpc/history"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -32,7 +31,7 @@ const (
 //
 // clockMs is the partition's clock now. wallMs is a date that has surely passed, or zero if none is known.
 // guessMs is the best guess at the date, which can only spare an item.
-func NextStep(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (step *Step, again time.Duration) {
+func NextStep(st *wire.PartitionState, calendar *Calendar, clockMs uint64, wallMs, guessMs int64) (step *Step, again time.Duration) {
 	waitMs, ok := untilSweep(st, clockMs, wallMs)
 	if !ok {
 		return nil, 0
@@ -40,18 +39,22 @@ func NextStep(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (s
 	if waitMs > 0 {
 		return nil, time.Duration(waitMs) * time.Millisecond
 	}
-	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, layout: layoutOf(st), written: writtenItems{}}, 0
+	step = &Step{state: st.CloneVT(), calendar: calendar, clockMs: clockMs, layout: layoutOf(st), wallMs: wallMs, written: writtenItems{}}
+	if wait, ok := untilPass(st.Expiry, clockMs, wallMs); ok && wait <= 0 {
+		step.pass = &passStep{route: calendar.plan(st, wallMs), wallMs: wallMs, guessMs: guessMs, hiddenIn: hiddenIn(st.Cuts, nil)}
+	}
+	return step, 0
 }
 
 // Forget returns a step that only lets old request IDs and history go, or nil if none are old enough. It adds next to nothing to a disk.
-func Forget(st *wire.PartitionState, clockMs uint64) *Step {
+func Forget(st *wire.PartitionState, clockMs uint64, wallMs int64) *Step {
 	due := func(v *wire.Dedup_Volume) bool { return v.KeepUntilMs != 0 && clockMs >= v.KeepUntilMs }
-	if wait, ok := untilTrim(st, clockMs); (!ok || wait > 0) && !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
+	if wait, ok := untilTrim(st, clockMs, wallMs); (!ok || wait > 0) && !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
 		return nil
 	}
 	state := st.CloneVT()
 	state.Census, state.Expiry = nil, nil
-	return &Step{state: state, clockMs: clockMs, written: writtenItems{}}
+	return &Step{state: state, clockMs: clockMs, wallMs: wallMs, written: writtenItems{}}
 }
 
 // untilSweep returns how long it is until a sweep would do something, if one ever would.
@@ -70,7 +73,7 @@ func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 			ms = min(ms, int64(volume.LatestMs+denialLifeMs-clockMs))
 		}
 	}
-	if wait, ok := untilTrim(st, clockMs); ok {
+	if wait, ok := untilTrim(st, clockMs, wallMs); ok {
 		ms = min(ms, wait)
 	}
 	if st.Census != nil {
@@ -91,13 +94,14 @@ type Step struct {
 	layout  layout
 	clockMs uint64
 	wallMs  int64
-	guessMs int64
 
 	census *censusStep
 	pass   *passStep
 	trim   *wire.TrimStep
 
-	written writtenItems // not for Read to touch
+	// Not for Read to touch:
+	written  writtenItems
+	calendar *Calendar
 }
 
 // Read does the slow part. It may run on any goroutine, while Wrote is called.
@@ -107,12 +111,11 @@ func (s *Step) Read(disk store.Reader) {
 		s.census = new(censusStep)
 		s.census.read(disk, st, s.layout)
 	}
-	if wait, ok := untilPass(st.Expiry, s.clockMs, s.wallMs); ok && wait <= 0 {
-		s.pass = &passStep{wallMs: s.wallMs, guessMs: s.guessMs, hiddenIn: hiddenIn(st.Cuts, nil)}
+	if s.pass != nil {
 		s.pass.read(disk, st, s.layout)
 	}
-	if wait, ok := untilTrim(st, s.clockMs); ok && wait <= 0 {
-		s.trim = planTrim(disk, st, s.clockMs)
+	if wait, ok := untilTrim(st, s.clockMs, s.wallMs); ok && wait <= 0 {
+		s.trim = planTrim(disk, st, s.clockMs, s.wallMs)
 	}
 }
 
@@ -137,7 +140,7 @@ func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
 		cmd.Census = s.census.command(s.written)
 	}
 	if s.pass != nil {
-		cmd.Pass = s.pass.command(s.written, claim)
+		cmd.Pass = s.pass.command(s.state, s.calendar, s.written, claim)
 	}
 	return cmd
 }
@@ -175,7 +178,7 @@ func (l layout) swept(at place, r row, expiry int64) *wire.SweptItem {
 func (l layout) expired(at place, r row, expiry int64) *wire.SweptItem {
 	it := l.swept(at, r, expiry)
 	if l.history {
-		it.Patches = history.AppendPatch(nil, r.item, nil)
+		it.Patches = l.patch(r.item, nil)
 	}
 	return it
 }
@@ -206,22 +209,28 @@ type stretch struct {
 	next []byte // where the next step begins, or nil after the last
 }
 
+func (s *stretch) stopAt(key []byte) { s.End, s.next = key, key }
+
 // walk visits one step's worth of a span, from a position on. visit returns the work that each pair makes.
 func walk(r store.Reader, span store.Span, position []byte, visit func(key, value []byte) int) stretch {
+	return walkOn(r, span, position, new(int), visit)
+}
+
+// walkOn is walk for a step that has done some work already, to which it adds.
+func walkOn(r store.Reader, span store.Span, position []byte, work *int, visit func(key, value []byte) int) stretch {
 	if bytes.Compare(position, span.End) >= 0 { // it was inherited at a split
 		return stretch{}
 	}
 	if bytes.Compare(position, span.Start) > 0 {
 		span.Start = position
 	}
-	s, work := stretch{Span: span}, 0
+	s := stretch{Span: span}
 	r.Scan(span, false, func(key, value []byte) bool {
-		if work >= StepWork {
-			s.next = bytes.Clone(key)
-			s.End = s.next
+		if *work >= StepWork {
+			s.stopAt(bytes.Clone(key))
 			return false
 		}
-		work += visitWork + visit(key, value)
+		*work += visitWork + visit(key, value)
 		return true
 	})
 	return s

@@ -293,7 +293,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_control_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -3497,6 +3497,7 @@ type ClusterStatus struct {
 	DisputedPartitions   uint32                 `protobuf:"varint,771,opt,name=disputed_partitions,json=disputedPartitions,proto3" json:"disputed_partitions,omitempty"`
 	DisputedTables       []string               `protobuf:"bytes,772,rep,name=disputed_tables,json=disputedTables,proto3" json:"disputed_tables,omitempty"` // some of those that they are of
 	Announcements        []*Announcement        `protobuf:"bytes,140,rep,name=announcements,proto3" json:"announcements,omitempty"`                         // some of them, the earliest first
+	Repairs              *Repairs               `protobuf:"bytes,131,opt,name=repairs,proto3" json:"repairs,omitempty"`                                     // if any partition has only two replicas
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -3727,6 +3728,89 @@ func (x *ClusterStatus) GetAnnouncements() []*Announcement {
 	return nil
 }
 
+func (x *ClusterStatus) GetRepairs() *Repairs {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
+type Repairs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"`                      // that serve with two replicas
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                                // left to copy
+	WaitSeconds   uint32                 `protobuf:"varint,3,opt,name=wait_seconds,json=waitSeconds,proto3" json:"wait_seconds,omitempty"` // until every node that is down has had its grace
+	EndSeconds    uint32                 `protobuf:"varint,4,opt,name=end_seconds,json=endSeconds,proto3" json:"end_seconds,omitempty"`    // until all have three, if no node returns; zero if there is an obstacle
+	Obstacle      string                 `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repairs) Reset() {
+	*x = Repairs{}
+	mi := &file_control_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repairs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repairs) ProtoMessage() {}
+
+func (x *Repairs) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repairs.ProtoReflect.Descriptor instead.
+func (*Repairs) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Repairs) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *Repairs) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Repairs) GetWaitSeconds() uint32 {
+	if x != nil {
+		return x.WaitSeconds
+	}
+	return 0
+}
+
+func (x *Repairs) GetEndSeconds() uint32 {
+	if x != nil {
+		return x.EndSeconds
+	}
+	return 0
+}
+
+func (x *Repairs) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -3736,6 +3820,8 @@ type NodeStatus struct {
 	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	Lost          bool                   `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	DiskFull      bool                   `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskSize      int64                  `protobuf:"varint,131,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"` // as in NodeReport
+	DiskUsed      int64                  `protobuf:"varint,132,opt,name=disk_used,json=diskUsed,proto3" json:"disk_used,omitempty"`
 	Slow          bool                   `protobuf:"varint,410,opt,name=slow,proto3" json:"slow,omitempty"`
 	CutFrom       []string               `protobuf:"bytes,70,rep,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"` // the nodes that are up, and with which it has no working link
 	Replicas      uint32                 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
@@ -3752,7 +3838,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3850,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3863,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3827,6 +3913,20 @@ func (x *NodeStatus) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *NodeStatus) GetDiskSize() int64 {
+	if x != nil {
+		return x.DiskSize
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskUsed() int64 {
+	if x != nil {
+		return x.DiskUsed
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetSlow() bool {
@@ -3909,7 +4009,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4021,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4034,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3963,7 +4063,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4075,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4088,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -4030,7 +4130,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4142,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4155,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -4089,7 +4189,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4201,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4214,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -4143,7 +4243,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4255,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4268,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4208,7 +4308,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4320,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4333,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4578,7 +4678,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\x90\t\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xc1\t\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -4610,7 +4710,17 @@ const file_control_proto_rawDesc = "" +
 	"\x15uncompared_partitions\x18\x82\x06 \x01(\rR\x14uncomparedPartitions\x120\n" +
 	"\x13disputed_partitions\x18\x83\x06 \x01(\rR\x12disputedPartitions\x12(\n" +
 	"\x0fdisputed_tables\x18\x84\x06 \x03(\tR\x0edisputedTables\x12@\n" +
-	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xc0\x03\n" +
+	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\x12/\n" +
+	"\arepairs\x18\x83\x01 \x01(\v2\x14.heatsink.v1.RepairsR\arepairs\"\x9f\x01\n" +
+	"\aRepairs\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x01(\rR\n" +
+	"partitions\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12!\n" +
+	"\fwait_seconds\x18\x03 \x01(\rR\vwaitSeconds\x12\x1f\n" +
+	"\vend_seconds\x18\x04 \x01(\rR\n" +
+	"endSeconds\x12\x1a\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"\xfc\x03\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -4619,7 +4729,9 @@ const file_control_proto_rawDesc = "" +
 	"\x02up\x18\x03 \x01(\bR\x02up\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x1b\n" +
-	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x13\n" +
+	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x1c\n" +
+	"\tdisk_size\x18\x83\x01 \x01(\x03R\bdiskSize\x12\x1c\n" +
+	"\tdisk_used\x18\x84\x01 \x01(\x03R\bdiskUsed\x12\x13\n" +
 	"\x04slow\x18\x9a\x03 \x01(\bR\x04slow\x12\x19\n" +
 	"\bcut_from\x18F \x03(\tR\acutFrom\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12\x18\n" +
@@ -4715,7 +4827,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4762,70 +4874,71 @@ var file_control_proto_goTypes = []any{
 	(*AccessKeyId)(nil),        // 42: heatsink.v1.AccessKeyId
 	(*AccessKeyList)(nil),      // 43: heatsink.v1.AccessKeyList
 	(*ClusterStatus)(nil),      // 44: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 45: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 46: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 47: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 48: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 49: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 50: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 51: heatsink.v1.RelayedAnswer
-	nil,                        // 52: heatsink.v1.Table.TagsEntry
-	nil,                        // 53: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 54: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 55: heatsink.v1.Index
-	(*Preparation)(nil),        // 56: heatsink.v1.Preparation
-	(*Streams)(nil),            // 57: heatsink.v1.Streams
-	(*IndexCount)(nil),         // 58: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 59: heatsink.v1.TableTraffic
-	(*StreamChange)(nil),       // 60: heatsink.v1.StreamChange
-	(*Route)(nil),              // 61: heatsink.v1.Route
-	(*DateRange)(nil),          // 62: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 63: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 64: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 65: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 66: heatsink.v1.Revocations
-	(*Process)(nil),            // 67: heatsink.v1.Process
-	(*Traffic)(nil),            // 68: heatsink.v1.Traffic
-	(*StreamStatus)(nil),       // 69: heatsink.v1.StreamStatus
-	(*Identity)(nil),           // 70: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 71: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 72: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 73: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 74: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 75: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 76: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 77: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 78: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 79: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 80: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 81: heatsink.v1.BackupSetList
-	(*History)(nil),            // 82: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 83: heatsink.v1.UpgradeStatus
+	(*Repairs)(nil),            // 45: heatsink.v1.Repairs
+	(*NodeStatus)(nil),         // 46: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 47: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 48: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 49: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 50: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 51: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 52: heatsink.v1.RelayedAnswer
+	nil,                        // 53: heatsink.v1.Table.TagsEntry
+	nil,                        // 54: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 55: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 56: heatsink.v1.Index
+	(*Preparation)(nil),        // 57: heatsink.v1.Preparation
+	(*Streams)(nil),            // 58: heatsink.v1.Streams
+	(*IndexCount)(nil),         // 59: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 60: heatsink.v1.TableTraffic
+	(*StreamChange)(nil),       // 61: heatsink.v1.StreamChange
+	(*Route)(nil),              // 62: heatsink.v1.Route
+	(*DateRange)(nil),          // 63: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 64: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 65: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 66: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 67: heatsink.v1.Revocations
+	(*Process)(nil),            // 68: heatsink.v1.Process
+	(*Traffic)(nil),            // 69: heatsink.v1.Traffic
+	(*StreamStatus)(nil),       // 70: heatsink.v1.StreamStatus
+	(*Identity)(nil),           // 71: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 72: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 73: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 74: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 75: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 76: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 77: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 78: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 79: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 80: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 81: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 82: heatsink.v1.BackupSetList
+	(*History)(nil),            // 83: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 84: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	54,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	54,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	52,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	55,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	53,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	56,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	56,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
-	57,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
+	57,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	58,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
 	0,   // 8: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	58,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	59,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
 	39,  // 10: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 11: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 12: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	59,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	55,  // 14: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	60,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	56,  // 14: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 15: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 16: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 17: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 18: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 19: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	54,  // 20: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	54,  // 21: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	55,  // 22: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	55,  // 20: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 21: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	56,  // 22: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 23: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 24: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 25: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
@@ -4833,120 +4946,121 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	16,  // 29: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	53,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	54,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 31: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 32: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	56,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	57,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 34: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	60,  // 35: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
+	61,  // 35: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
 	7,   // 36: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	25,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	7,   // 38: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	61,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	62,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	26,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	62,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	62,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	63,  // 43: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	63,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	63,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	64,  // 43: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	31,  // 44: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
 	43,  // 45: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	2,   // 46: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	7,   // 47: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	64,  // 48: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	65,  // 48: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
 	35,  // 49: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
 	33,  // 50: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	16,  // 51: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
 	6,   // 52: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	65,  // 53: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	66,  // 53: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
 	8,   // 54: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
 	3,   // 55: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
 	33,  // 56: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
 	35,  // 57: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
 	41,  // 58: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
 	40,  // 59: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	66,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	45,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	67,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	46,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
 	10,  // 62: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	67,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	68,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	69,  // 65: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	68,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	69,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	70,  // 65: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
 	15,  // 66: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	70,  // 67: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 68: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	71,  // 69: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	72,  // 70: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	70,  // 71: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 72: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 73: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 74: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 75: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 76: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 77: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 78: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 79: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 80: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	40,  // 81: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	73,  // 82: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	42,  // 83: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 84: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 85: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 86: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 87: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	38,  // 88: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	74,  // 89: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	74,  // 90: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	74,  // 91: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	74,  // 92: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	73,  // 93: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	75,  // 94: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	76,  // 95: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	46,  // 96: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	47,  // 97: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	48,  // 98: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 99: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 100: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	48,  // 101: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	49,  // 102: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	50,  // 103: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	77,  // 104: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	78,  // 105: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	73,  // 106: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 107: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 108: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 109: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 110: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 111: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 112: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 113: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 114: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 115: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	40,  // 116: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	43,  // 117: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	73,  // 118: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 119: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 120: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 121: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 122: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 123: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	79,  // 124: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	80,  // 125: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	81,  // 126: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	79,  // 127: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	44,  // 128: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	82,  // 129: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	83,  // 130: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	45,  // 131: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	73,  // 132: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	73,  // 133: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	73,  // 134: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 135: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	73,  // 136: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	73,  // 137: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	51,  // 138: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	104, // [104:139] is the sub-list for method output_type
-	69,  // [69:104] is the sub-list for method input_type
-	69,  // [69:69] is the sub-list for extension type_name
-	69,  // [69:69] is the sub-list for extension extendee
-	0,   // [0:69] is the sub-list for field type_name
+	45,  // 67: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	71,  // 68: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 69: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	72,  // 70: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	73,  // 71: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	71,  // 72: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 73: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 74: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 75: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 76: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 77: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 78: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 79: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 80: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 81: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	40,  // 82: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	74,  // 83: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	42,  // 84: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 85: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 86: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 87: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 88: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	38,  // 89: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	75,  // 90: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	75,  // 91: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	75,  // 92: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	75,  // 93: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	74,  // 94: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	76,  // 95: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	77,  // 96: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	47,  // 97: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	48,  // 98: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	49,  // 99: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 100: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 101: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	49,  // 102: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	50,  // 103: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	51,  // 104: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	78,  // 105: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	79,  // 106: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	74,  // 107: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 108: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 109: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 110: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 111: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 112: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 113: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 114: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 115: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 116: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	40,  // 117: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	43,  // 118: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	74,  // 119: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 120: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 121: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 122: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 123: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 124: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	80,  // 125: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	81,  // 126: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	82,  // 127: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	80,  // 128: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	44,  // 129: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	83,  // 130: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	84,  // 131: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	46,  // 132: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	74,  // 133: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	74,  // 134: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	74,  // 135: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 136: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	74,  // 137: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	74,  // 138: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	52,  // 139: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	105, // [105:140] is the sub-list for method output_type
+	70,  // [70:105] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4970,7 +5084,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

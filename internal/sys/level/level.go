@@ -42,6 +42,9 @@ const (
 
 	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
 
+	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
+	BasedDeposits Level = 5 // a large deposit is a base and a difference
+
 	latest Level = 5
 )
 
@@ -63,6 +66,9 @@ var introduced = map[Level][]string{
 
 		"Minute.omitted_by_table",
 
+		// Disks and repairs, which need no gate: nothing of them is stored, and release 0.4 does without them.
+		"NodeReport.disk_size", "NodeReport.disk_used", "NodeReportAck.due_pace", "NodeStatus.disk_size", "NodeStatus.disk_used", "ClusterStatus.repairs",
+
 		// An index's announced keys, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"FeedBatch.announced_ms", "FeedReceipt.preparation",
 
@@ -79,6 +85,11 @@ var introduced = map[Level][]string{
 
 		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"Request.client", "Request.back_to_back",
+		// The escrow. A report's field needs no gate, since nothing of it is stored.
+		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot", "Deposit.base_id", "Deposit.base",
+
+		// Patches of directories need none either: only a node that asks for them gets them.
+		"NodeReport.remembered_directories", "NodeReportAck.directory_patches",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
