@@ -27,7 +27,7 @@ type lease struct {
 	freed  time.Duration // by the use before
 }
 
-func (w *world) newConnection() lease { return lease{pick(w, w.routers...), -time.Hour} }
+func newConnection(to *router) lease { return lease{to, -time.Hour} }
 
 // connect calls send once a connection is free.
 func (g *gameServer) connect(w *world, send func(lease)) {
@@ -38,7 +38,7 @@ func (g *gameServer) connect(w *world, send func(lease)) {
 		send(l)
 	case g.open < poolSize || g.unpooled:
 		g.open++
-		send(w.newConnection())
+		send(newConnection(pick(w, w.routers...)))
 	default:
 		g.waiting = append(g.waiting, send)
 	}
