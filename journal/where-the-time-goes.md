@@ -28,17 +28,17 @@ Then two builds ran on the same 253 machines, once each, for 378 core-hours. *Be
 | Other ordinary requests refused in the calm, and never sent | 0 | 0.7%, 18% | 2.4%, 1.9% |
 | Bystanders' reads in the calm: typical, slowest 1% (ms) | Two bare round trips: 7 idle, and 62 under this load | 693, 3,659 | 290, 2,230 |
 | The same in the tournament | | 628, 4,040 | 368, 3,517 |
-| CPU for a request: router and nodes (µs) | 335, for [its packets, wake-ups and syncs alone](wakeups.md), unbatched, on a better host | 168 and 369 | 152 and 336 |
+| CPU for a request: router and nodes (µs) | 335. A skeleton that only sends the packets, wakes the threads and syncs took 251 to 303 for an unbatched read and 412 to 528 for a write, on a better host | 168 and 369 | 152 and 336 |
 
 So CPU is within 1.5 times its limit, and latency is five times the loaded network's. **More bystanders were refused after than before.** The old routers held a fifth of the load back at the clients, and the new ones let it through and refuse sooner. One run of each can't divide the blame between those.
 
 | phase, in seconds (after) | the limit | half had finished | 90% | the last |
 |---|---|--:|--:|--:|
 | 600 nodes start | | 2.4 | 3.2 | 4.6 |
-| 30,000 tables are created | 2,000 at once, at about four commits each, would take under 5 | 27.7 | 28.0 | 28.1 |
-| 200 routers start at once, and load every map | 3.4 MiB each, through control's tunnel: about 3 | 3.9 | 4.1 | 4.8 |
+| 30,000 tables are created | Not worked out. It is off the critical path | 27.7 | 28.0 | 28.1 |
+| 200 routers start at once, and load every map | 1.2, as on one machine with no network | 3.9 | 4.1 | 4.8 |
 | The same before, by reading from every table | | 58 | 61 | 63 |
-| A router restarts under load, its 5 s of draining included | 5.6 | 8.1 | 11.8 | 22.4 |
+| A router is stopped under load, and is ready again | 0.6, as on one machine | 8.1 | 11.8 | 22.4 |
 
 | cores of eight, in the calm (after) | routers' machines | storage machines |
 |---|--:|--:|
@@ -59,7 +59,7 @@ The rows overlap a little, since time that is withheld from a running program co
 
 **Requests mostly waited**, and more than half of that was in their router.
 
-**Why the last were last.** The slowest routers were on the poorest hosts. The best machine's bystanders took 191 ms, with 0.6 cores withheld. The last five took 515 to 1,184 ms, with 2.4 to 4.1. A router's lock was held for 26% of the time on a good host, and up to 83% on others, where a holder is descheduled. But even the best machine refused 8% of its bystanders, so the tail is the smaller problem.
+**Why the last were last.** The slowest routers were on the poorest hosts. The best machine's bystanders took 191 ms, with 0.6 cores withheld. The last five took 515 to 1,184 ms, with 2.4 to 4.1. A router's lock was held for 26% of the time on a good host, and up to 83% on others, where a holder is descheduled. But even the best machine refused 5% of its bystanders' reads, so the tail is the smaller problem.
 
 ## Why bystanders were refused
 
@@ -82,3 +82,21 @@ The tournament went on through them, on a cluster that was already refusing.
 | A zone's nodes are frozen | 32% | 7.4%, 20% |
 
 Restarted routers refused 0.2% as `unreachable`, where the last full-size run's refused 3.7% for want of maps. Control stayed elected throughout.
+
+## The nodes' changes, on one cell
+
+Sleeping in the kernel once lost a tournament at full size, on hosts like these, and one machine has no host that withholds its cores. So: with naps, huge pages and gathered writes, does a cell on such machines cost less, and are its bystanders no worse off? A tenth of the size answers that.
+
+`2f683d78` and `e15bceb7` ran in turn on the same 28 machines, three times each, for 33 core-hours. These hosts withheld 1.3 to 1.8 cores, and a bare round trip took 9 to 11 ms. Every answer was right.
+
+| | without | with |
+|---|---|---|
+| A storage machine's nodes, cores | 3.40, 3.42, 3.42 | 3.21, 3.18, 3.16 |
+| Two routers, cores | 1.82, 1.87, 1.84 | 1.73, 1.72, 1.72 |
+| Bystanders' reads in the calm, p50 (ms) | 45, 36, 44 | 43, 43, 30 |
+| p99 | 220, 1,160, 273 | **375, 1,387, 279** |
+| In the tournament, p50 | 73, 54, 61 | 54, 52, 36 |
+| p99 | 320, 536, 268 | 238, 279, 170 |
+| Bystanders refused, of 267,000 | 40, 1,827, 0 | 564, 693, 0 |
+
+So they save 7% here, far less than on one machine, and the machines' switches between threads didn't fall. Most of those belong to the tunnel and the disk. The refusals and the calm's p99 follow the hosts' bad spells more than the build. Nothing collapsed, so naps stay.
