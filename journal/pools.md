@@ -17,9 +17,9 @@ Scenarios used to throttle an SDK's first attempts without asking the leader, as
 | scenario | seeds that fail: unchecked | checked | the failure | what the test does now |
 |---|--:|--:|---|---|
 | Players who return, on full links | 8 of 30 | 8 of 30 | One refusal (F1) | It allows two. The marked test still allows none |
-| Steady keys in a shifting surge | 4 of 20 | 4 of 20 | One refusal (F6) | SHIFTING |
+| Steady keys in a shifting surge | 4 of 20 | 4 of 20 | One refusal (F6) | It allows two. The bug that it was written for refused about ten in each seed |
 | A backlog after an outage | 8 of 60 | 6 of 60 | Five waits of 1.7 s (F9) | Its seed is marked |
-| 300 keys on full links | 0 of 40 | 1 of 40 | One connection stalls for 1.5 s (F1) | WIDETEST |
+| 300 keys on full links | 0 of 40 | 1 of 40 | One connection stalls for 1.5 s (F1) | One of its 32 seeds may show that |
 
 So those tests had passed by their draws, and the check costs nothing that so few seeds can show.
 
@@ -70,10 +70,6 @@ Each row is one change, on the shapes that showed it.
 | Watch for a flat queue while the pools are seen to stay full, though something is being refused | Another table waited 5.2 s, and 10.9 before seats | 0.48 s |
 
 **Wrong guesses.** Cutting only while the limit is refusing others came too late (59 refused in `ticks3`, for 6). Taking any lost seat for a stuck queue doubled the refusals in `heating300`. With a pause of 10 ms as back to back, clients without pools lost ten times as many requests.
-
-## Results
-
-RESULTS
 
 ## What it couldn't replace
 
