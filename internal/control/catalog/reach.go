@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // Raft keeps a leader that its peers can reach, though nobody else can. But nodes and routers report every second, and try the
 // other processes when the elected one is silent. So a follower that hears from more of them than the leader does is better placed.
 // They also try the others when it is only late, and a successor would have the same work and a catalog to load besides.
-// So a leader that has lately kept a report waiting concludes nothing.
+// So a leader concludes nothing if it has lately kept a report waiting, or is so short of CPU that reports may be waiting unread.
 
 const (
 	// callerLife covers a few reports.
@@ -31,40 +32,52 @@ const (
 
 // Callers are the nodes, or the routers, that have lately tried to report to this process.
 type Callers struct {
-	mu    sync.Mutex
-	heard map[string]time.Time
-	late  time.Time // when a report last ended that had been kept waiting
+	mu      sync.Mutex
+	heard   map[string]time.Time
+	waiting map[string]int // reports that have yet to be answered
+	late    time.Time      // when one last ended that had been kept waiting
 }
 
 // Hear notes a report, whether or not this process is elected. Call done once it has been answered or given up.
 func (c *Callers) Hear(address string) (done func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.heard == nil {
+		c.heard, c.waiting = map[string]time.Time{}, map[string]int{}
+	}
 	began := time.Now()
-	c.note(address, began)
+	if _, known := c.heard[address]; known || len(c.heard) < maxCallers {
+		c.heard[address] = began
+	}
+	c.waiting[address]++
 	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.waiting[address]--; c.waiting[address] == 0 {
+			delete(c.waiting, address)
+		}
 		if time.Since(began) >= lateAfter {
-			c.note(address, began)
+			c.late = time.Now()
 		}
 	}
 }
 
-func (c *Callers) note(address string, began time.Time) {
+// Waits reports whether this process has a report of the caller's that it has yet to answer.
+func (c *Callers) Waits(address string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(began) >= lateAfter {
-		c.late = time.Now()
-	}
-	if c.heard == nil {
-		c.heard = map[string]time.Time{}
-	}
-	if _, known := c.heard[address]; known || len(c.heard) < maxCallers {
-		c.heard[address] = time.Now()
-	}
+	return c.waiting[address] > 0
 }
 
 // keptWaiting reports whether this process's lateness may have sent some to the others, who would still count them.
 func (c *Callers) keptWaiting() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for address := range c.waiting {
+		if time.Since(c.heard[address]) >= lateAfter {
+			return true
+		}
+	}
 	return time.Since(c.late) <= callerLife
 }
 
@@ -103,10 +116,13 @@ func (v view) betterPlaced(self int) int {
 
 // WatchReach must run while the term is being served, and no sooner: callers that are turned away try all the processes.
 func (m *Member) WatchReach(ctx context.Context, term *Term) {
-	for looks := 0; wait.For(ctx, reachEvery); {
+	for looks, starved := 0, (time.Time{}); ctx.Err() == nil; {
+		if !waitPromptly(ctx, reachEvery) {
+			starved = time.Now()
+		}
 		v := m.look(ctx)
 		better := v.betterPlaced(m.self)
-		if better < 0 || m.Nodes.keptWaiting() || m.Routers.keptWaiting() {
+		if better < 0 || time.Since(starved) <= callerLife || m.Nodes.keptWaiting() || m.Routers.keptWaiting() {
 			looks = 0
 			continue
 		}
@@ -120,6 +136,19 @@ func (m *Member) WatchReach(ctx context.Context, term *Term) {
 		m.handedOver.Store(new(time.Now()))
 		term.etcd.handOver(ctx, v[better].Member)
 	}
+}
+
+// waitPromptly reports whether goroutines that became ready meanwhile got their turns in good time.
+func waitPromptly(ctx context.Context, period time.Duration) (prompt bool) {
+	const samples = 10
+	prompt = true
+	for range samples {
+		due := time.Now().Add(period / samples)
+		wait.For(ctx, period/samples)
+		runtime.Gosched() // one that a timer wakes goes first, and one that a packet wakes goes last
+		prompt = prompt && time.Since(due) < lateAfter
+	}
+	return prompt
 }
 
 // handOver may fail, and the caller then finds that it still leads.
