@@ -83,6 +83,9 @@ var introduced = map[Level][]string{
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
 		"ClusterStatus.streams", "ClusterStatus.stream_bytes", "MemberReport.stream_lags_ms",
 
+		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
+		"Request.client", "Request.back_to_back",
+
 		// The escrow. A report's field needs no gate, since nothing of it is stored.
 		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot", "Deposit.base_id", "Deposit.base",
 
