@@ -3,9 +3,7 @@ package scripts
 import (
 	"testing"
 
-	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/lab/knownbug"
-	"heatsink/internal/lab/verdict"
 )
 
 func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
@@ -36,10 +34,7 @@ func TestNoRetryAppliesAgainAlongAnyPathOfNames(t *testing.T) {
 }
 
 func TestARestoreBesideTheLastReleaseLetsNoRetryApplyAgain(t *testing.T) {
-	const release04 = "539f7ade"
-	cmd := script(t, "./run", "backups/restore_beside_the_last_release.py")
-	cmd.Env = append(cmd.Env, "HEATSINK_OLD="+clustertest.Release(t, release04))
-	verdict.Require(t, cmd)
+	playBesideTheLastRelease(t, "backups/restore_beside_the_last_release.py")
 }
 
 func TestNoLongerDeletedBackupIsWrittenAgain(t *testing.T) {

@@ -21,6 +21,15 @@ func play(t *testing.T, path string, args ...string) {
 	verdict.Require(t, script(t, "./run", append([]string{path}, args...)...))
 }
 
+// playBesideTheLastRelease runs a script that needs HEATSINK_OLD.
+func playBesideTheLastRelease(t *testing.T, path string) {
+	t.Helper()
+	const release04 = "539f7ade"
+	cmd := script(t, "./run", path)
+	cmd.Env = append(cmd.Env, "HEATSINK_OLD="+clustertest.Release(t, release04))
+	verdict.Require(t, cmd)
+}
+
 // replay runs the script of a fixed bug, for which .ci/run has a quicker test.
 func replay(t *testing.T, path string) {
 	t.Helper()

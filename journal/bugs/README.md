@@ -412,6 +412,13 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H441](h441-replicas-that-are-down-agree.md) | `compare` said that replicas agreed while all of them were down | fixed |
 | [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 
+**Found in streams, before their release**
+
+| | what happened | state |
+|---|---|---|
+| [D660](d660-a-merge-ends-a-stream-early.md) | a merge ended a stream before an acknowledged transaction was in it | fixed |
+| [H661](h661-old-control-stores-a-stream.md) | a stream that was asked for in mid-upgrade was ignored, or crashed the new control at every start | fixed |
+
 **Tools**
 
 | | what happened | state |
