@@ -1,6 +1,6 @@
 # Where a history of changes should lie on the disk
 
-Streams and restores to a time need each partition to keep a day of its changes. This page settles only whether those rows can share the items' tree. Nothing here is switched on.
+Streams and restores to a time need each partition to keep a day of its changes. This page is about what those rows cost the disk. They share the items' tree, in [files of their own](#files-of-their-own-in-one-tree).
 
 ## The problem
 
@@ -27,10 +27,40 @@ The host was busy during the third pair of runs, which gave the scans of 44 and 
 - **But that depth halves refills, and takes two fifths off scans**, for every table on the node, with a stream or without. Repairs are already too slow.
 - Scans read only an eighth more bytes (2.6 for each, from 2.3), so we had expected them to lose about that. They lose far more. By reasoning, the cause is that they wait on ten times as many files, each with its own read-ahead. That was not profiled.
 
-So **the depth stays at 100, and history needs a tree of its own**, for which the model gave 7.6 against 6.1. That has not been measured on a real disk.
+So **the depth stays at 100 for items**, and we concluded that history needs a tree of its own, for which the model gave 7.6 against 6.1.
 
 ## Limits of this measurement
 
 - The writers were paced at 20 MB a second, and those with history managed only 10 to 16. Garbage is freed last, so the figures for space are high, and those for bytes written a little low.
 - Only 1 KB items were tried. The model says that rows under 512 bytes cost far more unless they are padded.
 - A write's CPU here is the engine's alone, with a memtable so small that flushes weigh more than they would in production.
+
+## Files of their own in one tree
+
+A second tree would need a second checkpoint in the ring, a snapshot that is installed in two trees at once, and its own share of a full disk. All that it would gain is a policy: never to gather its values. Pebble 2.1 has policies for spans, but they can only end files and keep values in place.
+
+But it asks for its policy for values anew at each flush and compaction, just after telling its listener of the job's inputs. So files now end at the borders of the rows' family, and a compaction that has only rows is told that any depth will do (`disk/rows.go`). Recovery is untouched, since a wrong answer only costs bytes. A node that files no row cuts no file.
+
+Each change alone, in bytes written for each byte of items. These are single runs of the program above on a busy machine, with 16 runs of rows, 600 MB of 1 KB items or 300 MB of 300 bytes, and a row as large as its item, logged in full:
+
+| | 1 KB | 300 B |
+|---|--:|--:|
+| No history | 4.5 | 12.2 |
+| Rows among the items | 7.8 | 18.9 |
+| Files of their own, never gathered | 6.2 | 19.0 |
+| And always written again as they leave the top level, which takes small rows out of the tables | 11.6 | 15.4 |
+| That only while a third of the rows' bytes are small (chosen) | 6.6 and 7.1 | 13.4 |
+
+We had expected small rows to be separated without being told. Pebble does that only if none of a compaction's inputs has a blob file, which holds just once. The 11.6 is overstated by this small store, whose second level is 64 times its memtable. The runs vary by about a tenth, so the gain at 1 KB is between a tenth and a fifth.
+
+Two more changes keep rows out of the log. The ring quotes a row's item and patches from the entry that holds them, as it does for items, which saves one byte for each from 512 bytes on. And [a row has only the images that its view shows](keeping-a-history.md#patches).
+
+The program now logs each entry and quotes it, as a node does. Three runs, side by side on a busy machine, with 500 MB of 1 KB items or 200 MB of 300 bytes:
+
+| | 1 KB | over none | 300 B | over none |
+|---|--:|--:|--:|--:|
+| No history | 4.1 (4.0–4.3) | | 10.7 (8.7–11.9) | |
+| A patch of 40 bytes: a small update, or any write under `NEW_IMAGE` | 6.6 (5.9–6.7) | **1.6** | 14.9 (14.3–15.6) | 1.4 |
+| A patch of the whole item: a put of all new bytes, with old images | 9.8 (9.4–9.8) | **2.4** | 14.9 (12.9–16.2) | 1.4 |
+
+**So the target of 1.5 is missed at 1 KB.** The least that any layout could write is the patch once in the log, and the row once: 1.3 and 1.7 times. The rest we put down, by reasoning, to rows sharing the memtable, so that items are flushed two or three times as often and reach their depth sooner. A second tree would have to take its memtable from the same memory. A full node's tree has more levels, so items alone cost more there, and the ratios should be lower. Scans of items read as many bytes with rows as without (2.2 to 2.3 for each). A day's rows took 1.3 times their size on disk, as trimmed ones wait for compactions.

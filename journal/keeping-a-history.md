@@ -72,6 +72,8 @@ It sees every row that any replica files or trims, and every answer of any node 
 
 Two first attempts were missed. A merge that kept the earlier clock went unseen while dates alone kept timestamps in order, which is why readers now push clocks ahead, and that is what found the fault in trimming. A split that doubled the count of bytes was missed too, and we took it that volumes expire before it has grown enough. A unit test has it.
 
+Of 160 further seeds, none broke these promises. Three failed the last check, that all rows go: two clocks had jumped hours ahead, and those rows wait for their dates by design. That check now leaves such tables out.
+
 The simulation has no salvage, and its disks don't really fill. Tests of the shard cover salvage, and one on real processes fills three small disks with a stream.
 
 ## What is left

@@ -120,12 +120,21 @@ func (l laggards) check(t *table, it polling.Iterator, page polling.Page) {
 	}
 }
 
-// checkEnding waits until every row that is old enough has gone. It accepts nil.
+// checkEnding waits until every row has gone, but for those of tables that two wrong clocks have dated far ahead. It accepts nil.
 func (h *historyWatch) checkEnding() bool {
-	return h == nil || h.retention != shortRetention || h.w.await(Recovers, func() (why string) {
+	if h == nil || h.retention != shortRetention {
+		return true
+	}
+	ahead, soonUs := map[uint64]bool{}, uint64(1000*(h.w.wallMs()+shortRetention.Milliseconds()))
+	for of, e := range h.eras {
+		for at := range e.rows {
+			ahead[of.table] = ahead[of.table] || at.TimestampUs > soonUs
+		}
+	}
+	return h.w.await(Recovers, func() (why string) {
 		for _, m := range h.w.machines {
 			m.disk.Scan(store.Under(store.History.Key()), false, func(key, value []byte) bool {
-				if _, _, at := h.parse(key); len(value) > 0 {
+				if table, _, at := h.parse(key); len(value) > 0 && !ahead[table] {
 					why = fmt.Sprintf("%s still has the row at %v", m.address, at)
 				}
 				return why == ""
