@@ -28,7 +28,18 @@ func (s *Sets) Create(ctx context.Context, origin *wire.Origin, wallMs int64, na
 		return nil, errNoStore
 	}
 	set := &wire.BackupSet{Id: archive.NewID(wallMs, origin.Call), Name: name, CreatedMs: wallMs}
-	return s.once(ctx, origin, set, func(sets *controller.BackupSets, now time.Duration) error { return sets.Begin(now, set) })
+	return s.once(ctx, origin, set, func(sets *controller.BackupSets, now time.Duration) error {
+		s.makeWay(sets)
+		return sets.Begin(now, set)
+	})
+}
+
+// makeWay stops a schedule's deletion that is held up. The schedule tries again, and in a write-once bucket it may always have one under way.
+func (s *Sets) makeWay(sets *controller.BackupSets) {
+	stalled := func(job *wire.BackupJob) bool { return s.m.isStalled(job.Id) }
+	if set := sets.Current(); set.GetSchedule() != 0 && (s.problem.Load() != nil || slices.ContainsFunc(sets.Jobs(), stalled)) {
+		sets.StopDeleting(set)
+	}
 }
 
 // Delete starts to delete a set and its tables' backups.

@@ -74,3 +74,30 @@ func TestAScheduleGoesOnInABucketThatKeepsSetsForLongerThanItDoes(t *testing.T) 
 		})
 	})
 }
+
+// H680. The schedule begins another such deletion as soon as it has given one up.
+func TestADeletionThatTheBucketRefusesGivesWayToAnOperatorsBackup(t *testing.T) {
+	for _, tables := range []int{0, 2} {
+		withSets(t, Schedule{Every: day, Keep: day}, func(c *setCluster) {
+			b, err := bucket.Open(c.Context(), c.store.url)
+			c.check(err)
+			c.store.Archive = archive.In(&writeOnce{Bucket: b, retention: 30 * day, dateMs: c.dateMs.Load})
+			c.elect(func(s *Sets) {
+				c.addTables(s, tables)
+				for range 4 {
+					c.after(s, day)
+					c.waited.Add(int64(patience))
+					c.after(s, 0)
+				}
+				if set, _, _ := s.current(c.Context()); set.GetStatus() != wire.BackupSet_DELETING {
+					c.Fatalf("control is working on %v", set)
+				}
+				id := c.create(s)
+				c.after(s, 0)
+				if set, err := c.store.Set(c.Context(), id); err != nil || set.Status != wire.BackupSet_AVAILABLE {
+					c.Fatalf("the operator's set is %v: %v", set, err)
+				}
+			})
+		})
+	}
+}
