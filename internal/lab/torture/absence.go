@@ -63,6 +63,9 @@ func powerCut(e *episode) error {
 
 // powerCutAndOneStaysDown leaves nobody with a proof. One command, given once, must be enough.
 func powerCutAndOneStaysDown(e *episode) error {
+	if err := awaitReplicated(e); err != nil {
+		return err
+	}
 	dead := []member{e.leader, e.any(cluster.Control)}
 	return e.without(dead, func(serves func() error) error {
 		e.hold() // it misses splits
@@ -75,6 +78,20 @@ func powerCutAndOneStaysDown(e *episode) error {
 			return err
 		}
 		return errors.Join(serves(), e.AwaitReady(e.ctx, e.Members(cluster.Router)...))
+	})
+}
+
+// awaitReplicated outlasts the few seconds for which a node that has caught up from an old disk still takes no operator's word.
+func awaitReplicated(e *episode) error {
+	ctx, cancel := context.WithTimeout(e.ctx, recoveryLimit)
+	defer cancel()
+	return workload.Until(ctx, func() error {
+		for _, m := range e.Members(cluster.Node) {
+			if _, err := m.Get(ctx, "/replicatedz"); err != nil {
+				return fmt.Errorf("%s: %w", m.Name, err)
+			}
+		}
+		return nil
 	})
 }
 
