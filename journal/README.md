@@ -71,7 +71,8 @@ wrong answers don't suffer from that. Latencies do.
 - [storage](storage.md): one Pebble, and a disk that misbehaves
 - [ring](ring.md): a log of our own, and why a crash still loses only a suffix
 - [separated-values](separated-values.md): writing each byte 8 times, not 28
-- [history-on-disk](history-on-disk.md): a history of changes needs its own tree, since a deeper one halves refills
+- [keeping-a-history](keeping-a-history.md): partitions' timestamps, commit times, patches, trimming by two clocks, and room
+- [history-on-disk](history-on-disk.md): a history of changes gets files of its own in the items' tree, since a deeper tree halves refills
 - [reading-streams](reading-streams.md): eras, the merge across partitions, a transaction that outlived its stream, and what greedy consumers cost
 - [background-work](background-work.md): one budget for censuses, snapshots, backups and large writes (H37)
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
@@ -141,8 +142,13 @@ wrong answers don't suffer from that. Latencies do.
 - [event-loops](event-loops.md): streams, shards' turns and quick jobs on the thread that a packet woke
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
+- [naps](naps.md): why threads that wait in the kernel had slowed a storm of retries, and their return
+- [huge-pages](huge-pages.md): collapsing memory afterwards, so that no request waits for the kernel to compact it
+- [gathered-writes](gathered-writes.md): an ordered layer before Pebble, the smaller savings on nodes, and where the time still goes
 - [cheaper-nodes](cheaper-nodes.md): threads that nap in the kernel, what else was tried, and a slow machine that starved its own requests
 - [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
+- [busy-control](busy-control.md): one snapshot for starting routers, a leader that load doesn't depose, and a status that counts only what has changed
+- [proven-keepers](proven-keepers.md): a quorum of keepers in place of a roll call of all nodes
 - [the full size, with cells](full-size.md): 600 nodes and 200 routers on separate machines
 - [promises-checked-after-the-fixes](promises-checked-after-the-fixes.md): 83 runs on real processes, and what each broke
 - [promises-checked-a-second-time](promises-checked-a-second-time.md): 88 more runs, after the second set of fixes
