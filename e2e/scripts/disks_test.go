@@ -34,3 +34,7 @@ func TestAStalledControlProcessHandsOver(t *testing.T) {
 	play(t, "disks/stalled_control_keeps_the_lead.py")
 	play(t, "disks/stalled_control_keeps_the_lead.py", "--one-file")
 }
+
+func TestEveryReaderSeesTheLatestWrites(t *testing.T) {
+	replay(t, "disks/latest_writes_are_missed.py")
+}

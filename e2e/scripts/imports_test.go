@@ -35,3 +35,7 @@ func TestNoLongerExportFileEscapesManifest(t *testing.T) {
 func TestNoLongerResumedImportSkipsVerifying(t *testing.T) {
 	replay(t, "imports/resumed_import_skips_verifying.py")
 }
+
+func TestAKilledImportLosesNoItem(t *testing.T) {
+	replay(t, "imports/killed_import_loses_items.py")
+}

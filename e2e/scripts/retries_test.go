@@ -51,3 +51,7 @@ func TestNoLateCopyOfAShedWriteIsStored(t *testing.T) {
 func TestNoTransactionUnderAnOwnIDAppliesTwice(t *testing.T) {
 	replay(t, "retries/transaction_under_an_own_id_applies_twice.py")
 }
+
+func TestNoHotWriteInDoubtIsRefusedAndStored(t *testing.T) {
+	replay(t, "retries/refused_write_in_doubt_is_stored.py")
+}
