@@ -1,7 +1,7 @@
 """Hot writes and transactions on a hot pool are in doubt as leaders are killed, paused and cut off, and routers are paused.
 None that was refused may be stored, none that was done may be missing, and none may apply twice or in part.
 --control: no faults. --plant: one stored write is recorded as throttled. ROUNDS=n: how many faults.
-With HEATSINK_OLD, the cluster begins on that release, and each round also moves one process to the other."""
+With HEATSINK_OLD, the cluster begins on that release, and each round also moves one process to the other. The upgrade is then finished under load."""
 from rig.machines import *
 from rig.attempts import sign, send, THROTTLED
 import multiprocessing
@@ -86,6 +86,7 @@ def run():
             n = random.choice(list(c.argv))
             roll(c, OLD if c.runs[n] == BIN and random.random() < .4 else BIN, [n])
         if not CONTROL: FAULTS[i % len(FAULTS)](c, leader(c))
+    if OLD: c.bin = BIN; roll(c, BIN); c.insist("upgrade", "--finish"); time.sleep(5)
     time.sleep(1)
     stop.set()
     calls = [call for _ in loads for call in results.get(timeout=120)]
