@@ -16,10 +16,10 @@ Scenarios used to throttle an SDK's first attempts without asking the leader, as
 
 | scenario | seeds that fail: unchecked | checked | the failure | what the test does now |
 |---|--:|--:|---|---|
-| Players who return, on full links | 8 of 30 | 8 of 30 | One refusal (F1) | It allows two. The marked test still allows none |
-| Steady keys in a shifting surge | 4 of 20 | 4 of 20 | One refusal (F6) | It allows two. The bug that it was written for refused about ten in each seed |
+| Players who return, on full links | 8 of 30 | 8 of 30 | One refusal (F1) | Its seed is marked |
+| Steady keys in a shifting surge | 4 of 20 | 4 of 20 | One refusal (F6) | One seed of three is marked |
 | A backlog after an outage | 8 of 60 | 6 of 60 | Five waits of 1.7 s (F9) | Its seed is marked |
-| 300 keys on full links | 0 of 40 | 1 of 40 | One connection stalls for 1.5 s (F1) | One of its 32 seeds may show that |
+| 300 keys on full links | 0 of 40 | 1 of 40 | One connection stalls for 1.5 s (F1) | One seed of 32 is marked |
 
 So those tests had passed by their draws, and the check costs nothing that so few seeds can show.
 

@@ -85,7 +85,7 @@ func TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate(t *testing.T) {
 }
 
 // The bystanders are a thousand players, so that some come back quickly by chance, and look like the surge's keys for a moment.
-func playPlayersWhoReturn(t *testing.T, seed uint64, excuses ...Excuse) *Record {
+func playPlayersWhoReturn(t *testing.T, seed uint64, excuse Excuse) *Record {
 	return Play(t, Scenario{
 		Seed:       seed,
 		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
@@ -94,7 +94,7 @@ func playPlayersWhoReturn(t *testing.T, seed uint64, excuses ...Excuse) *Record 
 			Duration: 20 * time.Second, Writes: 0.4, Cold: 300, Players: 1000, BurstShare: 0.2, BurstSize: 5,
 			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: 300,
 		},
-	}, excuses...)
+	}, excuse)
 }
 
 func TestNoPlayerWhoReturnsIsRefusedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
@@ -108,8 +108,12 @@ func TestNoPlayerWhoReturnsIsRefusedBesideACrowdOfHotKeysThatFillsTheLinks(t *te
 }
 
 func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
+	// About a quarter of all seeds refuse one, and which ones changes with the code. Any other failure still counts.
+	if knownbug.Fails(t, "F1", `, 1 times: a bystander is not refused`) {
+		return
+	}
 	t.Parallel()
-	r := playPlayersWhoReturn(t, 0, OpenBug("F1", 40, NotKeptWaiting), OpenBug("F1", 2, history.NotRefused))
+	r := playPlayersWhoReturn(t, 0, OpenBug("F1", 40, NotKeptWaiting))
 	for _, class := range []Class{Cold, Burst} {
 		if asked, refused := crowdTally(r, class); refused*200 > asked {
 			t.Errorf("%d of %d were refused", refused, asked)
