@@ -29,8 +29,9 @@ type enlargements struct {
 }
 
 type enlargement struct {
-	since   time.Duration // its first review
-	crowded bool          // it has been found so, and is spread until it is even
+	since     time.Duration // its first review
+	restUntil time.Duration
+	crowded   bool // it has been found so, and is spread until it is even
 }
 
 // consider is for a table whose settings may have changed.
@@ -48,6 +49,9 @@ func (es *enlargements) review(now time.Duration) {
 			delete(es.byTable, t)
 			continue
 		}
+		if now < e.restUntil {
+			continue
+		}
 		ids, known := t.budgeted()
 		even := true
 		if e.crowded = e.crowded || es.placement.Crowded(ids); e.crowded {
@@ -55,13 +59,17 @@ func (es *enlargements) review(now time.Duration) {
 				continue
 			}
 			var steps []placement.Step
-			steps, even = es.placement.Spread(ids, now, now+2*respreadEvery, "its table's budget has been raised")
+			steps, even = es.placement.Spread(ids, now, now+4*reviewEvery, "its table's budget has been raised")
 			for _, step := range steps {
 				es.take(now, step)
 			}
 			room -= len(ids)
 		}
-		if even && known {
+		switch {
+		case !even || !known:
+		case e.crowded && es.placement.Crowded(ids): // nodes that are late take nothing on, and may recover
+			e.restUntil = now + respreadEvery
+		default:
 			delete(es.byTable, t)
 		}
 	}

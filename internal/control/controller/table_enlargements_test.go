@@ -10,8 +10,20 @@ import (
 )
 
 // The pieces are too few to upset the balance of a cluster that holds many idle partitions.
-func TestATableWhoseBudgetIsRaisedIsSpreadThoughControlFailsOver(t *testing.T) {
-	for _, failsOver := range []bool{false, true} {
+func TestATableWhoseBudgetIsRaisedIsSpread(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"nothing else happens": func(*world) {},
+		"control fails over":   (*world).failOver,
+		"for a while no node welcomes a leader": func(w *world) {
+			for range 10 {
+				for _, h := range w.hosts {
+					w.placement.SetBadLink(h.id.Address, w.clock)
+				}
+				w.run(time.Second)
+			}
+			w.run(2 * time.Minute)
+		},
+	} {
 		const nodes, pieces = 6, 16
 		w := newWorld(t, nodes)
 		w.must(w.CreateTable(w.clock, w.call(), 0, spec("others", 1, "heatsink:partitions", "1200")))
@@ -26,9 +38,7 @@ func TestATableWhoseBudgetIsRaisedIsSpreadThoughControlFailsOver(t *testing.T) {
 				groups = append(groups, upper)
 			}
 		}
-		if failsOver {
-			w.failOver()
-		}
+		meanwhile(w)
 		w.run(15 * time.Second)
 		led, held := map[string]int{}, map[string]int{}
 		for _, g := range groups {
@@ -38,7 +48,7 @@ func TestATableWhoseBudgetIsRaisedIsSpreadThoughControlFailsOver(t *testing.T) {
 			}
 		}
 		if slices.Max(slices.Collect(maps.Values(led))) > 3 || slices.Max(slices.Collect(maps.Values(held))) > 9 || len(w.enlargements.byTable) > 0 {
-			t.Errorf("the nodes lead %v and hold %v, and %d tables are still being spread", led, held, len(w.enlargements.byTable))
+			t.Errorf("if %s, the nodes lead %v and hold %v, and %d tables are still being spread", name, led, held, len(w.enlargements.byTable))
 		}
 	}
 }
