@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -113,12 +114,24 @@ func (s *service) openController(ctx context.Context, term *catalog.Term) (*cont
 	cryptorand.Read(seed[:])
 	return controller.Open(controller.Config{
 		Policy: s.cfg.Policy, Founding: term.FoundingNumber(), Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date,
-		Level: s.level.Gate, OwnerPlans: true, EscrowKey: *s.secrets.EscrowKey(),
+		Level: s.level.Gate, OwnerPlans: true, SideBySide: sideBySide, EscrowKey: *s.secrets.EscrowKey(),
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
 			Comment: "made by heatsink init", CreatedMs: s.time.date(),
 		},
 	}, records)
+}
+
+func sideBySide(n int, do func(i int)) {
+	var doing sync.WaitGroup
+	for part, parts := 0, runtime.GOMAXPROCS(0); part < parts; part++ {
+		doing.Go(func() {
+			for i := part * n / parts; i < (part+1)*n/parts; i++ {
+				do(i)
+			}
+		})
+	}
+	doing.Wait()
 }
 
 func (s *service) ready() error {

@@ -45,6 +45,8 @@ type Config struct {
 	EscrowKey [32]byte
 	// OwnerPlans has Flush return each [Plan] unmade, for an owner that answers routers meanwhile.
 	OwnerPlans bool
+	// SideBySide, if set, calls do for each number below n, on any goroutines, and waits for them. Open uses it.
+	SideBySide func(n int, do func(i int))
 }
 
 // A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes

@@ -49,18 +49,53 @@ func partitionKey(id placement.ID) string {
 // Stretches are keys that divide a large catalog about evenly, so that its owner can read the parts side by side.
 var Stretches = []string{partitionPrefix + "4", partitionPrefix + "8", partitionPrefix + "c", tablePrefix, tablePrefix + "8"}
 
+// A record is being read. Tables and partitions are most of a catalog, and are decoded ahead.
+type record struct {
+	key       string
+	value     []byte
+	table     *wire.TableRecord
+	partition *wire.Descriptor
+	err       error
+}
+
+func (r *record) decode() {
+	switch {
+	case strings.HasPrefix(r.key, tablePrefix):
+		r.table = new(wire.TableRecord)
+		r.err = r.table.UnmarshalVT(r.value)
+	case strings.HasPrefix(r.key, partitionPrefix):
+		r.partition = new(wire.Descriptor)
+		r.err = r.partition.UnmarshalVT(r.value)
+	}
+}
+
+func (cfg Config) sideBySide(n int, do func(i int)) {
+	if cfg.SideBySide != nil {
+		cfg.SideBySide(n, do)
+		return
+	}
+	for i := range n {
+		do(i)
+	}
+}
+
 // Open returns the controller that these records describe. If the owner plans, its first call must be Flush.
 func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s := newController(cfg)
+	all := make([]record, 0, len(records))
+	for key, value := range records {
+		all = append(all, record{key: key, value: value})
+	}
+	slices.SortFunc(all, func(a, b record) int { return strings.Compare(a.key, b.key) })
+	cfg.sideBySide(len(all), func(i int) { all[i].decode() })
 	// Partitions come after their tables, and in hash order.
-	keys := slices.Sorted(maps.Keys(records))
 	for _, partitions := range []bool{false, true} {
-		for _, key := range keys {
-			if strings.HasPrefix(key, partitionPrefix) != partitions {
+		for _, r := range all {
+			if (r.partition != nil) != partitions {
 				continue
 			}
-			if err := s.load(key, records[key]); err != nil {
-				return nil, fmt.Errorf("the catalog's record %q: %w", key, err)
+			if err := s.load(r); err != nil {
+				return nil, fmt.Errorf("the catalog's record %q: %w", r.key, err)
 			}
 		}
 	}
@@ -120,8 +155,15 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	return s, nil
 }
 
-func (s *Controller) load(key string, value []byte) (err error) {
+func (s *Controller) load(r record) (err error) {
+	key, value := r.key, r.value
 	switch prefix, rest, _ := strings.Cut(key, "/"); {
+	case r.err != nil:
+		return r.err
+	case r.table != nil:
+		s.tables.load(&table{TableRecord: r.table, unseen: true})
+	case r.partition != nil:
+		return s.loadPartition(rest, r.partition)
 	case key == keyringKey:
 		s.Keys.record = new(wire.Keyring)
 		return s.Keys.record.UnmarshalVT(value)
@@ -163,11 +205,6 @@ func (s *Controller) load(key string, value []byte) (err error) {
 			s.nodes.assess(0, n)
 			s.placement.SetCell(rest, int(n.record.Membership.GetCell()))
 		}
-	case prefix+"/" == tablePrefix:
-		t := &table{TableRecord: new(wire.TableRecord), unseen: true}
-		if err = t.UnmarshalVT(value); err == nil {
-			s.tables.load(t)
-		}
 	case prefix+"/" == tombstonePrefix:
 		tombstone := new(wire.TableTombstone)
 		if err = tombstone.UnmarshalVT(value); err == nil {
@@ -191,8 +228,6 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		if minute := new(wire.Minute); minute.UnmarshalVT(value) == nil { // the cluster can do without one
 			s.history.minutes[minute.Start] = minute
 		}
-	case prefix+"/" == partitionPrefix:
-		return s.loadPartition(rest, value)
 	default:
 		return level.ErrUnknown
 	}
@@ -200,11 +235,10 @@ func (s *Controller) load(key string, value []byte) (err error) {
 }
 
 // loadPartition lets a partition reach to the last hash, until the next one cuts it short.
-func (s *Controller) loadPartition(name string, value []byte) error {
-	desc := new(wire.Descriptor)
+func (s *Controller) loadPartition(name string, desc *wire.Descriptor) error {
 	_, hash, _ := strings.Cut(name, "/")
 	first, err := keyspace.Parse(hash)
-	if err := errors.Join(err, desc.UnmarshalVT(value)); err != nil {
+	if err != nil {
 		return err
 	}
 	t := s.tables.byID[desc.Table]
