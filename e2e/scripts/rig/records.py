@@ -208,7 +208,7 @@ class Ledger:
             d = r["dynamodb"]
             if not T0 - 2 < d["ApproximateCreationDateTime"] < time.time() + 1: wrong.append(f"a wrong date: {d}"[:300])
             by_key[d["Keys"]["pk"]["S"]].append((r["eventName"], d.get("OldImage"), d.get("NewImage"), "userIdentity" in r))
-        if PLANT: plant(max(by_key.values(), key=len))
+        if PLANT and stream.view == VIEWS[0]: plant(max(by_key.values(), key=len))
         for key in {k for t, k in s.changes if t == stream.table} | set(by_key):
             changes, got = s.changes[stream.table, key], by_key[key]
             want = [("MODIFY" if c.old and c.new else "INSERT" if c.new else "REMOVE", c.old if "OLD" in stream.view else None, c.new if "NEW" in stream.view else None, c.expired) for c in changes]
@@ -244,4 +244,4 @@ def first_difference(want, got):
 def plant(records):
     i = next(i for i in range(len(records) // 2, len(records) - 1) if records[i] != records[i + 1])
     a, b = records[i:i + 2]
-    records[i:i + 2] = dict(lose=[b], double=[a, a, b], swap=[b, a], alter=[(a[0], b[2], *a[2:]), b])[PLANT]
+    records[i:i + 2] = dict(lose=[b], double=[a, a, b], swap=[b, a], alter=[a[:1] + b[1:], b])[PLANT]
