@@ -71,6 +71,28 @@ Each row is one change, on the shapes that showed it.
 
 **Wrong guesses.** Cutting only while the limit is refusing others came too late (59 refused in `ticks3`, for 6). Taking any lost seat for a stuck queue doubled the refusals in `heating300`. With a pause of 10 ms as back to back, clients without pools lost ten times as many requests.
 
+## Results
+
+These are new seeds, from 990,001, with the final rules. *Before* is the same build with no seat ever cut. Faults and full links are left out.
+
+| clients, budget | shapes and seeds | bystanders' requests | before | after |
+|---|---|--:|--:|--:|
+| Pools, 2,000 | the eight hardest, one seed | 123,110 | 132/27,725 | **27/3** |
+| | all 40, one seed | 439,124 | | **27/3** |
+| | the eight hardest, announced | 123,110 | | 0/0 |
+| Pools, 10,000 | five hard ones and three openings, one seed | 370,799 | | **16/15** |
+| Pools, 100,000 | three openings, one seed | 661,353 | | 0/0 |
+| Pools, small | nine, three seeds | 62,106 | 869/12,974 | 591/1,137 |
+| No pools, small | the same | 62,106 | 1/242 | 1/241 |
+
+The targets were under 1 refusal in 20,000, and no request over a second. **Both are missed at 2,000, and the second at 10,000.**
+
+- At 2,000, 18 refusals and all 3 long waits are in `heating300`. That makes 1 in 16,000 in all, and the shape varies much. Three other seeds refused 82. Two more, before the last rule was added, refused 114, which made 1 in 7,600 over all shapes. On seed 990,001 it refused nobody before, and kept 2,458 waiting for over a second.
+- At 10,000, all are in `heating600`.
+- A request that is refused, and served when its SDK retries, often takes over a second. We didn't count how many of the long waits are such.
+- Keeping eight tenths of the seats refused 95 in three seeds of `heating300`, against 82.
+- No table passed 110% of its budget.
+
 ## What it couldn't replace
 
 We had hoped to delete one of the two older rules that keep pools free. Both still have work, so admission has grown by about 80 lines.
@@ -83,6 +105,7 @@ We had hoped to delete one of the two older rules that keep pools free. Both sti
 - **Keys that heat up slowly** ([F82](bugs/f82-keys-with-a-past-in-a-crowd.md)). In `heating300`, the players who were refused had come three or four times in 2 s by chance. The crowd's keys came about as often, and had baselines to excuse that. Without pools, seed 100 refused 9, and kept 229 waiting for over 100 ms. With pools there are no connections for that wait, and each design refused 43 to 49.
 - **A proxy for HTTP, or a client that picks a router for each request.** A connection's pauses then say nothing of the pool. The benchmarks' game servers are of that kind: they share a limit, and not sockets.
 - **A table that goes far over its budget on first visits** still fills its clients' pools for about half a second. Promise 6 lets a burst of 2 s of the budget wait, the savings cover at most 0.8 s, and until the pools drain nobody can see that more is behind them (reasoned).
+- **A first visit can still be refused behind a full pool.** The small `slow-ramp` broke promise 6 in one seed of three, before and after, and at 2,000 only before. We reason that the line in the client reaches the leaders as a burst, which the traffic itself never had. `TestNoFirstVisitIsRefusedThoughPoolsAreFull` is marked.
 - **Full links.** Requests then take 130 ms, which no pool of 50 can carry at 900 a second. Bystanders waited up to 23 s in the `links` shapes. No queue at a leader is involved.
 
 ## A budget of 100,000
@@ -90,4 +113,6 @@ We had hoped to delete one of the two older rules that keep pools free. Both sti
 In `opening-crammed`, 1 to 3% of bystanders took 100 to 250 ms. They spent none of that waiting for tokens, and under 40 ms for a connection. All the hot keys lay in one partition, which split at once. But its pieces were still led by one node when the run ended, and a table's requests have one thread on each node.
 That thread got over 45,000 requests a second, at a modelled 10 µs each, beside its Raft messages. With a tenth of those costs, no bystander took 100 ms.
 
-So it is [that limit of the design](../docs/architecture.md#limits-of-the-design), and no rule of admission. `opening-twice` gives each of six nodes 31,000 a second, and the hottest key's node more. It didn't show the waits in our seed, so we only reason that its cause is the same.
+`opening-twice` gives each of six nodes 31,000 a second, and the hottest key's node more. In seed 990,001, 10,970 bystanders took over 100 ms, and with a tenth of the costs none did.
+
+So it is [that limit of the design](../docs/architecture.md#limits-of-the-design), and no rule of admission. Seats don't change it. Listing the crammed keys in an announcement, which spreads them beforehand, left no bystander over 10 ms. More nodes should do the same for the other (reasoned).

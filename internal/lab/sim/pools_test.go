@@ -5,8 +5,11 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // No key is hot, and each comes back within seconds. The game servers also use a quiet table, through the same pools.
@@ -39,5 +42,19 @@ func TestATableOverItsBudgetLeavesItsClientsPoolsToTheirOtherTables(t *testing.T
 				t.Errorf("a request of the other table took %v", longest)
 			}
 		})
+	}
+}
+
+// Promise 6. The traffic is within its proviso. But what has waited for a connection reaches the leaders all at once.
+func TestNoFirstVisitIsRefusedThoughPoolsAreFull(t *testing.T) {
+	if knownbug.Fails(t, "F10", `first visits were refused`) {
+		return
+	}
+	shapes := Shapes()
+	s := Pooled.Send(shapes[slices.IndexFunc(shapes, func(o Opening) bool { return o.Name == "slow-ramp" })].Scenario)
+	for s.Seed = 990_001; s.Seed < 990_031; s.Seed++ { // most have none
+		if refused := Observe(s).Violations[FirstVisitsSpared]; len(refused) > 0 {
+			t.Fatalf("seed %d: %d first visits were refused", s.Seed, len(refused))
+		}
 	}
 }
