@@ -45,7 +45,8 @@ The copy is of all that is missing in the node's cell and zone, onto the nodes t
 With 2% of disks failing in a year, one of 400 survivors fails within the 30 minutes with a chance of 0.05%. That stops some partitions until the zone returns, and loses nothing.
 
 `--grace` still sets one fixed time. A value of zero used to mean no wait, and now means the default.
-A newly elected control process begins every wait again, as it always has, but that can now cost 30 minutes. Keeping the start of an outage in the catalog would mend it, and was not built.
+A newly elected control process used to begin every wait again, which would now have stopped a zone's rebuild for up to 30 minutes. So the catalog records that a node has had a long grace, and the next one waits 20 s.
+A wait that isn't over does begin again. Keeping its start would need a clock that both processes trust.
 
 ## Disks
 

@@ -3,6 +3,8 @@ package controller
 import (
 	"testing"
 	"time"
+
+	"heatsink/internal/control/placement"
 )
 
 func TestByDefaultANodeIsWaitedForAsLongAsItsRebuildWouldTake(t *testing.T) {
@@ -35,4 +37,32 @@ func TestByDefaultANodeIsWaitedForAsLongAsItsRebuildWouldTake(t *testing.T) {
 			t.Errorf("with a grace of %v, after %v: %v", c.flag, c.want, w.DescribeCluster(w.clock).Repairs)
 		}
 	}
+}
+
+func TestANewControllerDoesNotWaitAgainForANodeThatHasHadItsGrace(t *testing.T) {
+	w := newWorld(t, 3) // so that nothing can be rebuilt
+	w.cfg.Grace = 10 * time.Minute
+	w.failOver()
+	w.run(5 * time.Second)
+	w.activeTable("players", 1)
+	wantDead := func(when string, want bool) {
+		t.Helper()
+		if dead := w.nodes.byAddress["n0"].condition == placement.Dead; dead != want {
+			t.Errorf("%s it counts as dead: %v", when, dead)
+		}
+	}
+	w.hosts[0].down = true
+	w.run(w.cfg.Grace + time.Second)
+	w.failOver()
+	w.run(leastGrace - time.Second)
+	wantDead("just after an election", false)
+	w.run(2 * time.Second)
+	wantDead("soon after it", true)
+
+	w.hosts[0].down = false
+	w.run(5 * time.Second)
+	w.hosts[0].down = true
+	w.failOver()
+	w.run(w.cfg.Grace - time.Second)
+	wantDead("in its next outage", false)
 }

@@ -10,6 +10,7 @@ import (
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -155,7 +156,19 @@ func (ns *nodeSet) overdue(now time.Duration, n *node) bool {
 }
 
 func (ns *nodeSet) graceEnds(n *node) time.Duration {
-	return max(n.heard, ns.cutOffAt) + ns.placement.Grace(n.identity().Address)
+	grace := ns.placement.Grace(n.identity().Address)
+	if n.record.HadGrace {
+		grace = min(grace, leastGrace)
+	}
+	return max(n.heard, ns.cutOffAt) + grace
+}
+
+// recordGrace keeps the next controller from waiting all over again for a dead node, in the middle of its rebuild.
+func (ns *nodeSet) recordGrace(n *node) {
+	if !n.record.HadGrace && ns.placement.Grace(n.identity().Address) > leastGrace && ns.history.allows(level.SpentGraces) {
+		n.record.HadGrace = true
+		ns.save(n)
+	}
 }
 
 // assess tells placement what the node is good for.
@@ -179,6 +192,7 @@ func (ns *nodeSet) assess(now time.Duration, n *node) {
 	switch {
 	case n.condition == was:
 	case n.condition == placement.Dead:
+		ns.recordGrace(n)
 		ns.log.Warn("a node is dead; rebuilding its replicas elsewhere", "node", address)
 		ns.history.note(wire.Event_MEMBER, "", "node %s is dead, and its replicas are rebuilt elsewhere", address)
 	case n.condition == placement.Silent:
@@ -209,8 +223,8 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	if was := n.record.Node; was.GetStore() != 0 && was.Store != report.Node.Store {
 		n.refillsDue = now + refillNotice
 	}
-	if !n.record.Node.EqualVT(report.Node) || n.record.Zone != report.Zone {
-		n.record.Node, n.record.Zone, n.synced = report.Node, report.Zone, false
+	if !n.record.Node.EqualVT(report.Node) || n.record.Zone != report.Zone || n.record.HadGrace {
+		n.record.Node, n.record.Zone, n.record.HadGrace, n.synced = report.Node, report.Zone, false, false
 		ns.save(n)
 	}
 	if ns.isLost(n) {

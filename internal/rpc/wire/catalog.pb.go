@@ -1004,6 +1004,7 @@ type NodeRecord struct {
 	Zone             string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	Draining         bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	Membership       *Membership            `protobuf:"bytes,190,opt,name=membership,proto3" json:"membership,omitempty"`
+	HadGrace         bool                   `protobuf:"varint,131,opt,name=had_grace,json=hadGrace,proto3" json:"had_grace,omitempty"`                         // it was down for all of a long grace, and hasn't reported since
 	AnsweredFounding uint64                 `protobuf:"varint,100,opt,name=answered_founding,json=answeredFounding,proto3" json:"answered_founding,omitempty"` // the latest founding since which it can hold no table that the catalog hasn't heard of
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1065,6 +1066,13 @@ func (x *NodeRecord) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetHadGrace() bool {
+	if x != nil {
+		return x.HadGrace
+	}
+	return false
 }
 
 func (x *NodeRecord) GetAnsweredFounding() uint64 {
@@ -1592,7 +1600,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"PUBLISHING\x10\x01\x12\f\n" +
 	"\bDELETING\x10\x02\x12\r\n" +
-	"\tRESTORING\x10\x03\"\xce\x01\n" +
+	"\tRESTORING\x10\x03\"\xec\x01\n" +
 	"\n" +
 	"NodeRecord\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -1600,7 +1608,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x128\n" +
 	"\n" +
 	"membership\x18\xbe\x01 \x01(\v2\x17.heatsink.v1.MembershipR\n" +
-	"membership\x12+\n" +
+	"membership\x12\x1c\n" +
+	"\thad_grace\x18\x83\x01 \x01(\bR\bhadGrace\x12+\n" +
 	"\x11answered_founding\x18d \x01(\x04R\x10answeredFounding\"\xb8\x01\n" +
 	"\aKeyring\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12\x18\n" +

@@ -284,6 +284,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Zone = m.Zone
 	r.Draining = m.Draining
 	r.Membership = m.Membership.CloneVT()
+	r.HadGrace = m.HadGrace
 	r.AnsweredFounding = m.AnsweredFounding
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -876,6 +877,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.AnsweredFounding != that.AnsweredFounding {
+		return false
+	}
+	if this.HadGrace != that.HadGrace {
 		return false
 	}
 	if !this.Membership.EqualVT(that.Membership) {
@@ -1991,6 +1995,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.HadGrace {
+		i--
+		if m.HadGrace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.AnsweredFounding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredFounding))
 		i--
@@ -2760,6 +2776,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.AnsweredFounding != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnsweredFounding))
+	}
+	if m.HadGrace {
+		n += 3
 	}
 	if m.Membership != nil {
 		l = m.Membership.SizeVT()
@@ -5008,6 +5027,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HadGrace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HadGrace = bool(v != 0)
 		case 190:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)

@@ -37,6 +37,7 @@ const (
 
 	FiledCounts   Level = 5 // a denial stops an SDK's lower counts at any date, after a change of leaders too
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
+	SpentGraces   Level = 5 // the catalog records that a dead node has had its grace
 	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
 	Reservations  Level = 5 // a transaction's hot item is admitted before its other items are locked
 
@@ -61,7 +62,7 @@ var introduced = map[Level][]string{
 		"PartitionState.comparison", "Command.compare", "Command.dispute", "PeerMessage.stretch", "Reply.disputed", "PartitionStatus.uncompared", "PartitionStatus.disputed",
 		"ClusterStatus.uncompared_partitions", "ClusterStatus.disputed_partitions", "ClusterStatus.disputed_tables",
 
-		"Minute.omitted_by_table",
+		"Minute.omitted_by_table", "NodeRecord.had_grace",
 
 		// Disks and repairs, which need no gate: nothing of them is stored, and release 0.4 does without them.
 		"NodeReport.disk_size", "NodeReport.disk_used", "NodeReportAck.due_pace", "NodeStatus.disk_size", "NodeStatus.disk_used", "ClusterStatus.repairs",
