@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,10 +21,7 @@ func (s *Controller) NodesInService() int { return len(s.nodes.byAddress) - s.no
 
 // NodeAddresses returns a digest of all nodes' addresses, and the addresses too unless that digest is the known one.
 func (s *Controller) NodeAddresses(known uint64) (addresses []string, digest uint64) {
-	for address := range s.nodes.byAddress {
-		digest += xxhash.Sum64String(address)
-	}
-	if digest == known {
+	if digest = s.nodes.digest; digest == known {
 		return nil, digest
 	}
 	return slices.Sorted(maps.Keys(s.nodes.byAddress)), digest
@@ -187,7 +183,7 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 	s.out.send(p.leader(), op, then)
 }
 
-// DescribeCluster returns the cluster's status. It looks at every partition at once, where a Census can do so in parts.
+// DescribeCluster returns the cluster's status. It looks at every table at once, where a Census can do so in parts.
 func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 	return NewCensus(s).Status(now)
 }
@@ -196,7 +192,7 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
 	c := &wire.ClusterStatus{
 		PartitionsAstray: uint32(s.placement.Astray()),
-		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: append(s.strays.waiting(), s.Escrow.waiting(now)...),
+		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.knowsAllTables() && s.placement.CanPlace(), Waiting: append(s.strays.waiting(), s.Escrow.waiting(now)...),
 		Lagging: s.tables.lagging(), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -60,7 +61,7 @@ func (n *node) thaw(ctx context.Context) error {
 func (n *node) leads(p *partition) bool { return n.world.leaderOf(p) == n }
 
 func (n *node) status(p *partition) *wire.PartitionStatus {
-	s := &wire.PartitionStatus{Route: p.route, Leading: n.leads(p), SettingsVersion: p.settings, Bytes: partitionBytes, Items: partitionBytes / 1000}
+	s := &wire.PartitionStatus{Route: p.route, Leading: n.leads(p), SettingsVersion: p.settings, Bytes: p.bytes, Items: p.bytes / 1000}
 	if s.Leading {
 		s.Healthy = !slices.ContainsFunc(p.route.Desc.Members, n.world.isFrozen)
 		s.Load = p.load * (0.95 + rand.Float32()/10)
@@ -127,6 +128,9 @@ func (n *node) doAsLeader(p *partition, op *wire.AdminOp) {
 	switch k := op.Kind.(type) {
 	case *wire.AdminOp_Configure:
 		p.settings = max(p.settings, k.Configure.Version)
+		if !p.moving {
+			n.world.splitForBudget(p, k.Configure)
+		}
 	case *wire.AdminOp_Move:
 		n.world.move(p, k.Move)
 	case *wire.AdminOp_TransferToStore:
@@ -142,7 +146,7 @@ func (n *node) create(c *wire.CreateReplica) *partition {
 		meta := new(wire.Table)
 		_ = meta.UnmarshalVT(c.Settings.Description) // without it the partition reports no load
 		rate, _ := strconv.ParseFloat(meta.Tags[rateTag], 64)
-		p = &partition{route: &wire.Route{Desc: c.Desc, Leader: 1, Term: 2}, settings: c.Settings.Version, load: float32(rate * float64(c.Desc.Last-c.Desc.First) / (1 << 64))}
+		p = &partition{route: &wire.Route{Desc: c.Desc, Leader: 1, Term: 2}, settings: c.Settings.Version, bytes: partitionBytes, load: float32(rate * float64(c.Desc.Last-c.Desc.First) / (1 << 64))}
 		n.world.add(p)
 	}
 	n.held[p], n.directories[c.Desc.Table] = true, max(n.directories[c.Desc.Table], c.Directory.GetVersion())
@@ -151,10 +155,11 @@ func (n *node) create(c *wire.CreateReplica) *partition {
 
 // reportTo follows a real node's rules. Above all, after a failure it reports in full only once a small report has got through.
 func (n *node) reportTo(control wire.ControlClient) {
-	ctx, list := n.world.ctx, new(wire.NodeList)
+	ctx, list, directories := n.world.ctx, new(wire.NodeList), client.Directories{}
 	wait.For(ctx, rand.N(reportEvery))
 	for full, failing, tick := true, false, 0; n.thaw(ctx) == nil; tick++ {
 		report := n.report(full, tick, list)
+		report.RememberedDirectories = directories.Digests()
 		call, cancel := context.WithTimeout(ctx, reportTimeout)
 		asked := time.Now()
 		ack, err := control.Report(call, report)
@@ -162,8 +167,11 @@ func (n *node) reportTo(control wire.ControlClient) {
 		if time.Since(asked) > time.Second {
 			n.world.counts.add("late reports", 1)
 		}
-		if n.obey(ack.GetOps()); ack.GetNodes() != nil {
-			list = ack.Nodes
+		if err == nil {
+			n.world.counts.add("directories' bytes", (&wire.NodeReportAck{Ops: ack.Ops, DirectoryPatches: ack.DirectoryPatches}).SizeVT())
+			directories.Expand(ack)
+			n.obey(ack.Ops)
+			list = cmp.Or(ack.Nodes, list)
 		}
 		if full, failing = err == nil && (failing || ack.WantFull), err != nil; !full || report.Full {
 			wait.For(ctx, reportEvery*9/10+rand.N(reportEvery/5))
@@ -183,6 +191,7 @@ func (n *node) report(full bool, tick int, list *wire.NodeList) *wire.NodeReport
 	if full {
 		r.Directories, r.SettingsVersions, r.Nodes, r.Revocations, r.Deposits = maps.Clone(n.directories), map[uint64]uint64{}, list.Addresses, n.revoked, n.deposits
 	}
+	r.FirstBoot = n.id.Boot
 	all := full || n.healthChanges != n.world.healthChanges
 	for p := range n.held {
 		if full {
