@@ -307,6 +307,19 @@ func TestTheDiskBenchmarkGivesItsFigures(t *testing.T) {
 	}
 }
 
+func TestTheDiskBenchmarkRebuildsALostZone(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it reads /proc")
+	}
+	t.Parallel()
+	out := start(t, nil, strings.Fields("bench disk --nodes=6 --mb=4 --memory=2 --partitions=4 --rate=100 --crowd=100 --warm-up=0s --calm=1s --surge=2100ms --parts=zone")...).mustSucceed(t)
+	for _, figure := range []string{"zone_mb_s", "outage_read_p99_ms", "zone_read_p99_ms", "scan_mb_s"} {
+		if !regexp.MustCompile(" " + figure + `=[0.]*[1-9]`).MatchString(out) {
+			t.Errorf("%s was not measured:\n%s", figure, out)
+		}
+	}
+}
+
 func TestTheCrowdsBenchmarkChecksSeatsAndPages(t *testing.T) {
 	t.Parallel()
 	const flags = "--sign-ups=300 --scores=30 --queries=300 --runs=1 --nodes=3 --routers=1 --controls=1 --other-rate=50 --warm-up=0s --calm=1s --surge=2s --pin=cluster"
