@@ -17,6 +17,8 @@ const (
 	RetryEvery = 50 * time.Millisecond
 	// reviewEvery paces everything that looks at all nodes.
 	reviewEvery = 500 * time.Millisecond
+	// planRest, times as long as a plan took, passes before the next. Reports wait while one is made, and must have most of the time.
+	planRest = 3
 )
 
 // Policy holds the flags of control that decide things. Every control process should have the same.
@@ -43,6 +45,8 @@ type Config struct {
 	EscrowKey [32]byte
 	// OwnerPlans has Flush return each [Plan] unmade, for an owner that answers routers meanwhile.
 	OwnerPlans bool
+	// SideBySide, if set, calls do for each number below n, on any goroutines, and waits for them. Open uses it.
+	SideBySide func(n int, do func(i int))
 }
 
 // A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes
@@ -88,6 +92,7 @@ type Controller struct {
 	history       *history
 	processes     *processSet
 	firstPlan     Plan // until the first Flush
+	nextPlan      time.Duration
 	nextReview    time.Duration
 	nextCensus    time.Duration
 	shortfalls    shortfalls
@@ -240,12 +245,13 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	if s.Escrow.caughtUp { // or it would release the cuts of backups that it has missed
 		s.BackupCuts.review()
 	}
-	if s.nodes.warm(now) {
+	if s.nodes.warm(now) && now >= s.nextPlan {
 		s.placement.SpreadRefills(s.Levels.allows(level.SpreadRefills))
 		var steps []placement.Step
 		plan = &Plan{
 			make: func() { steps = s.placement.Plan(now) },
-			follow: func(now time.Duration) {
+			follow: func(made time.Duration) {
+				s.nextPlan, now = made+planRest*(made-now), made
 				for _, step := range steps {
 					s.takeStep(now, step)
 				}

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// The date that has surely passed stands still while every machine is off. Clocks that are further ahead of it than this are taken for wild.
+	longestOutage = 180 * 24 * time.Hour
 	// A timestamp must fit the 16 digits of a sequence number, and have room to count on.
 	latestDateUs, latestTimestampUs = 9e15, 9.9e15
 	// tickGap bounds what readers can make a partition log. A record that waits for a tick must still be read within a tenth of a second.
@@ -24,24 +26,21 @@ func date(g *group, commands ...*wire.Command) {
 	for _, cmd := range commands {
 		if partition.NeedsDate(g.replica.State(), cmd) && g.s.host.Level().Allows(level.History) {
 			if dateUs == 0 {
-				dateUs = dateOf(g.s.host, g.replica.State())
+				dateUs = dateOf(g.s.host, g.applied())
 			}
 			cmd.LeastUs = dateUs
 		}
 	}
 }
 
-// dateOf returns the group's best guess, in microseconds. Timestamps never fall, so a wild one would stay, and the guess is held near
-// a date that has surely passed. While none is known, the last timestamp stands in for one.
-func dateOf(h *host, st *wire.PartitionState) uint64 {
-	ms, passed := h.wallClock(st.Desc), h.passedDate(st.Desc)
-	if passed == 0 {
-		passed = int64(st.TimestampUs / 1000)
+// dateOf returns the group's best guess, in microseconds. Timestamps never fall, so a wild one would stay.
+// One is therefore held near a date that has surely passed, if that is known.
+func dateOf(h *host, desc *wire.Descriptor) uint64 {
+	ms, passed := h.wallClock(desc), h.passedDate(desc)
+	if passed != 0 && ms > passed+longestOutage.Milliseconds() {
+		ms = passed + partition.MaxDateLeadMs
 	}
-	if passed != 0 {
-		ms = min(max(ms, passed), passed+partition.MaxDateLeadMs)
-	}
-	return uint64(max(1, min(ms, latestDateUs/1000)*1000))
+	return uint64(max(1, min(max(ms, passed), latestDateUs/1000)*1000))
 }
 
 // stepTimestamp returns what a step's router is to pass on to the next.

@@ -79,10 +79,14 @@ var introduced = map[Level][]string{
 		"Settings.history", "PartitionState.timestamp_us", "PartitionState.history", "Command.least_us", "Command.tick", "WriteCommand.after_us",
 		"Change.records", "Change.patches", "SweepCommand.trim", "SweptItem.patches", "Request.HISTORY", "PartitionStatus.history_bytes",
 		"Step.after_us", "Commitment.commit_us", "Settlement.commit_us", "Reply.timestamp_us", "RaftMessage.crowded", "NodeReport.crowding_tables", "Reply.history_full",
+		"Merge.era",
 
 		// Streams.
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
 		"ClusterStatus.streams", "ClusterStatus.stream_bytes", "MemberReport.stream_lags_ms",
+
+		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
+		"Request.client", "Request.back_to_back",
 
 		// The escrow. A report's field needs no gate, since nothing of it is stored.
 		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot", "Deposit.base_id", "Deposit.base",
