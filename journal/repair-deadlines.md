@@ -30,6 +30,52 @@ On a disk of 80 MB a second with a calm of 4.6 ms, a repair that was on time too
 
 **A wrong guess.** The first version let 1.5% of requests be late, as other work does. That is a bound on the p98.5, so repairs allow half as many.
 
+It also took the limit as twice the node's calm p98, which the model showed to be only 1.4 to 1.5 times the calm p99. At 2.5 times, the p99 rises 1.7 times, and a repair on the two larger disks goes 45% faster.
+
+**A lost zone slows requests by itself**, since survivors lead half as much again and each write waits for both replicas. The budget took that for the repair's harm, and relearnt its calm by only a tenth a second.
+A trace showed it at the floor for 9 s. Once the work has been at the floor for a second, the calm now follows ten times faster.
+
+## Placement was a limit too
+
+A move counted for up to 8 of a node's 32 points by its partition's load. At production's rate on few partitions, a node so took part in four moves at a time, and each waits for a report and a plan. A repair now counts by its size alone.
+
+For 600 nodes of 225 GB in ten cells, `BenchmarkALostZoneOf600Nodes` has each survivor receive at 50 MB a second whenever it has a move. The least possible is 37.5 minutes.
+
+| | minutes |
+|---|--:|
+| At most 512 moves in the cluster, as it was | 51.7 |
+| Three for each node that is up | 45.6 |
+| And each goes to the node that is receiving fewest, not the lightest | 40.4 |
+
+With four for each node the limit never binds, and every plan searches a thousand times for a node that isn't busy. In a model without cells that took about twice as long as a plan with three.
+
+## On real processes
+
+`heatsink bench disk --nodes 6 --routers 2 --procs 4 --cores 22 --generator-cores 10 --parts zone --partitions 120 --rate 15000 --warm-up 2s --calm 4s --surge 6s`, on an idle virtual machine of 32 cores.
+That is production's 2,500 requests a second for each node, and a tournament adds 5,000. Each node's data is ten times its memory. **All six nodes share one disk.** No run refused an ordinary request or gave a wrong answer.
+
+| MB on a node | build | MB a second for each survivor | p99 of reads / writes, ms: calm | zone down | rebuilding |
+|--:|---|--:|--:|--:|--:|
+| 500 | Before, two runs | 18.7, 16.8 | 11 / 14, 8 / 10 | | 31 / 41, 27 / 34 |
+| 500 | Harm in milliseconds, and repairs counted by size; three runs | 16.2 to 16.8 | 8 / 10 to 9 / 13 | | 26 / 32, and two stalls |
+| 500 | And the calm relearnt sooner | 22.7 | 7 / 10 | 11 / 17 | 33 / 51 |
+| 500 | The same at half the traffic | 20.4 | 6 / 10 | 6 / 8 | 10 / 16 |
+| 500 | The same at full traffic, with the data on `tmpfs` | 36.0 | 7 / 7 | 6 / 7 | 13 / 15 |
+| 3,000 | All changes, and overdue from the start, as at 225 GB | 30.4 | a stall | 8 / 13 | 38 / 139 |
+
+The first two rows had 26 cores, and timed the rebuild from its first byte. The later ones also have other changes to nodes. The first changes alone gained nothing here, because the calm p99 is already about 10 ms.
+
+**The target of 50 MB a second within twice the calm p99 was missed.** What stands in the way:
+
+- **The shared disk.** At 3 GB, requests alone had it reading 320 to 420 MB a second in 20,000 to 26,000 reads. With the rebuild it levelled off at about 31,000 reads, 800 MB read and 430 written, and the slowest requests spent 82 ms on it. In production each survivor has a disk to itself.
+- **The CPU.** A survivor used 2.3 to 2.9 of its four cores before the rebuild, and 3.0 to 3.5 during it. With the data in memory the rate was only 36.
+  In a profile of a rebuild without traffic, 40% went to fetching separated values, with one system call and one block of the cache for each. Reading a blob file's run at once should save up to half of that (reasoned).
+- **The end.** At 3 GB the last 12 s moved a tenth of the data, with the allowance at its highest. We didn't trace that. At 0.5 GB, control's first plan and last report take about a fifth of the time.
+
+**Stalls.** In two of the first three runs with many moves at once, the p99 was about a second. We suspected the moves. But in one the host had kept the machine's cores waiting for 48 s in all, and in the other the generator was as late as 290 ms.
+It didn't recur. Later a calm trial, with no repair, had its slowest requests spend 68 ms executing and not on the disk, as did one rebuild (47 ms). So some stalls are inside the node or its host, and are not the repair's. Their cause is still unknown.
+Two more runs, one of them of the old code, were starved by the host and ran out of time.
+
 ## The grace
 
 | option | why not |
