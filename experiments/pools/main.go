@@ -134,7 +134,9 @@ func play(table string, s sim.Scenario, m cluster.Manifest) string {
 		within, _ := slices.BinarySearch(surge, limit)
 		return len(surge) - within
 	}
-	p99 := func(times []time.Duration) time.Duration { return times[len(times)*99/100].Round(100 * time.Microsecond) }
+	p99 := func(times []time.Duration) time.Duration {
+		return times[len(times)*99/100].Round(100 * time.Microsecond)
+	}
 	return fmt.Sprintf("seed %d: of %d, %d refused, %d over 100 ms, %d over 1 s; p99 %v in calm, then %v; %d wrong",
 		*seed, len(surge)+refused, refused, over(100*time.Millisecond), over(time.Second), p99(calm), p99(surge), wrong)
 }
