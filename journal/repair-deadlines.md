@@ -47,7 +47,7 @@ For 600 nodes of 225 GB in ten cells, `BenchmarkALostZoneOf600Nodes` has each su
 | Three for each node that is up | 45.6 |
 | And each goes to the node that is receiving fewest, not the lightest | 40.4 |
 
-With four for each node the limit never binds, and every plan searches a thousand times for a node that isn't busy. In a model without cells that took about twice as long as a plan with three.
+With four for each node the limit never binds, and every plan searches a thousand times for a node that isn't busy. In rough runs of a model without cells, that took about twice as long as a plan with three.
 
 ## On real processes
 

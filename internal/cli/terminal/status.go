@@ -96,7 +96,7 @@ func showSummary(p *page, s inspect.Cluster) {
 	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second", s.Traffic.Served, s.Traffic.Refused, s.Traffic.Unavailable)
 	p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
 	if r := s.Repairs; r.Partitions > 0 {
-		p.line("Repairs:     %d partitions have two replicas, with %s to copy; %s", r.Partitions, size(r.Bytes), r.Summary)
+		p.line("Repairs:     %d partitions have two replicas, with %s to copy; %s", r.Partitions, text(size(r.Bytes)), r.Summary)
 	}
 	if cells := cellsOf(s.Nodes); len(cells) > 1 {
 		p.line("Cells:       %d; %d partitions have yet to be moved into theirs", len(cells), s.PartitionsAstray)

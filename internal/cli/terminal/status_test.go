@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -21,5 +22,22 @@ func TestCheckWaitsForNewsThatIsOnItsWay(t *testing.T) {
 	status := Status{Check: true, Access: Access{client: client.New([]string{router.URL}, "id", "secret"), out: io.Discard}}
 	if err := status.Run(t.Context()); err == nil {
 		t.Error("it went by what control knew at first")
+	}
+}
+
+func TestStatusSaysWhenRepairsWillEndAndHowFullDisksAre(t *testing.T) {
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"Repairs": {"Partitions": 500, "Bytes": 225000000000, "Summary": "three again in about 7 min"}, "Nodes": [{"DiskSize": 200, "DiskUsed": 70}]}`)
+	}))
+	defer router.Close()
+	var out strings.Builder
+	status := Status{Access: Access{client: client.New([]string{router.URL}, "id", "secret"), out: &out}}
+	if err := status.Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"500 partitions have two replicas, with 210 GiB to copy; three again in about 7 min", " 35% "} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("%q is missing from:\n%s", want, &out)
+		}
 	}
 }
