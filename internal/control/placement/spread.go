@@ -89,7 +89,7 @@ func (s *spread) move(p *partition) bool {
 			s.obstacles(p, to, others) > 0 || to.sharesZone(others) > from.sharesZone(others) {
 			continue
 		}
-		if to.hasRoom(p, heaviestMove) && p.leader.hasRoom(p, heaviestMove) && s.moves < maxMoves/2 {
+		if to.hasRoom(p, heaviestMove) && p.leader.hasRoom(p, heaviestMove) && s.moves < 3*maxMoves/4 { // balancing can keep half under way for hours
 			s.take(Move, p, from, to, s.reason)
 		}
 		return true
