@@ -166,6 +166,7 @@ wrong answers don't suffer from that. Latencies do.
 - [founding-and-retries-checked](founding-and-retries-checked.md): `heatsink found`, checked throttles and obstacles, on real processes (H420, H421)
 - [transactions-checked](transactions-checked.md): transactions and logged denials, under faults on real processes (F44, F45)
 - [backups-imports-and-upgrades-checked](backups-imports-and-upgrades-checked.md): rolls from 0.4, restores, failed backups, imports and killed control processes, on real processes (H400, D401, D402)
+- [streams-checked](streams-checked.md): a million records through faults, power cuts, trimming and an upgrade, on real processes (D660, H661)
 - [comparisons-and-salvage-checked](comparisons-and-salvage-checked.md): planted gaps, salvages from two survivors, and refills beside old disks, on real processes (H440, H441)
 - [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-features-cost](what-the-features-cost.md): the peak and three tournaments, before and after levels, inquiries, local indexes and separated values

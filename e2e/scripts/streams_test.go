@@ -18,6 +18,7 @@ func TestNoLongerMergeWhileDisablingLosesARecord(t *testing.T) {
 func TestStreamsHoldForAnOutsideChecker(t *testing.T) {
 	knownbug.OnlyWhenExploring(t)
 	play(t, "streams/records_through_faults.py", "60")
+	play(t, "streams/records_through_power_cuts.py")
 	play(t, "streams/combined_writes_of_every_kind.py")
 	play(t, "streams/salvage_closes_a_shard.py")
 	playBesideTheLastRelease(t, "streams/streams_after_an_upgrade.py")
