@@ -2,6 +2,7 @@ package backups
 
 import (
 	"context"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -91,7 +92,10 @@ func TestAnOldCatalogBringsBackNoDeletedBackup(t *testing.T) {
 }
 
 func TestARestoreEndsThoughTheStoreLeavesWritesUnanswered(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body) // or the server would never notice that the caller has gone
+		<-r.Context().Done()
+	}))
 	defer server.Close()
 	for name, value := range buckettest.Credentials {
 		t.Setenv(name, value)
