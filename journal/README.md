@@ -167,6 +167,7 @@ wrong answers don't suffer from that. Latencies do.
 - [transactions-checked](transactions-checked.md): transactions and logged denials, under faults on real processes (F44, F45)
 - [backups-imports-and-upgrades-checked](backups-imports-and-upgrades-checked.md): rolls from 0.4, restores, failed backups, imports and killed control processes, on real processes (H400, D401, D402)
 - [comparisons-and-salvage-checked](comparisons-and-salvage-checked.md): planted gaps, salvages from two survivors, and refills beside old disks, on real processes (H440, H441)
+- [scale-and-speed-checked](scale-and-speed-checked.md): writes in doubt, gathered writes, proven keepers, the calendar and the parallel import, on real processes (H680)
 - [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-features-cost](what-the-features-cost.md): the peak and three tournaments, before and after levels, inquiries, local indexes and separated values
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below

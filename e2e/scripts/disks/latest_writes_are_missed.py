@@ -123,6 +123,7 @@ def run():
             n = random.choice(list(c.argv))
             c.stop(n, random.choice((signal.SIGTERM, signal.SIGKILL))); c.start(n, OLD if c.runs[n] == BIN and random.random() < .4 else BIN); c.ready(n)
         if not CONTROL: FAULTS[i % len(FAULTS)](c, owners)
+    time.sleep(10)  # a new leader reads every expiry entry, which would hide any that the last one had lost track of
     stop.set()
     for thread in threads: thread.join()
     written = everything(owners)

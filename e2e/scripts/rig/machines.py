@@ -7,7 +7,7 @@ def roll(c, bin, names=None):
     for n in names or list(c.argv): c.stop(n); c.start(n, bin); c.ready(n)
 def gsi(name, *key, budget=1000, projection="ALL"):
     return dict(IndexName=name, KeySchema=ks(*key), Projection=dict(ProjectionType=projection), **(dict(ProvisionedThroughput=tp(budget)) if budget else {}))
-def dead(c): return [(n, c.logs(n)[-1500:]) for n in c.argv if c.p[n].poll() is not None]
+def dead(c): return [(n, c.p[n].returncode, c.logs(n)[-1500:]) for n in c.argv if c.p[n].poll() is not None]
 def bulk(n, size=4000): return [dict(pk=S(i // 3), sk=S(i), g=S(i % 97), v=S(os.urandom(size // 2).hex())) for i in range(n)]
 class Site(Cluster):
     def __init__(s, *a, **k): s.runs = {}; super().__init__(*a, **k)
