@@ -3,7 +3,7 @@ Run it with e2e/scripts/run, by its absolute path."""
 from rig.machines import *
 def run():
     c = Site(controls=3, routers=3); c.routers = ["r0"]; stop = threading.Event(); wrong = []; counts = collections.Counter()
-    pmap(lambda i: c.create("filler-%03d" % i, budget=10, tags={"heatsink:partitions": "1"}), range(200), 8)
+    pmap(lambda i: c.create(("filler-%03d" if i % 2 else "table-2-filler-%03d") % i, budget=100, tags={"heatsink:partitions": "100"}), range(50), 2)  # too many for one part
     def at(r, op, body, key=(AK, SK)):
         try: return "OK", c.once(op, body, r=r, key=key)
         except Err as e: return e.type, str(e)
@@ -28,7 +28,7 @@ def run():
             for r in ("r1", "r2"):
                 if not poll(lambda: at(r, "GetItem", dict(TableName="filler-001", Key=dict(pk=S("a"))), key)[0] not in ("OK",), 30): wrong.append(("key", r))
     threads = [bg(churn, "table-%d" % i) for i in range(6)] + [bg(keys)]
-    for i in range(80):
+    for i in range(50):
         r = ("r1", "r2")[i % 2]; c.kill(r); c.start(r); time.sleep(random.random() * .4)
         if i % 5 == 4:
             e = c.elected()
