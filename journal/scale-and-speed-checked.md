@@ -1,7 +1,7 @@
 # The changes for scale and speed, checked from outside
 
 A tester who wrote none of them read each change, and then tried to break it on real processes, with clients that record what was acknowledged.
-The machine was overloaded by other work throughout, with a load of 85 to 250 on 32 cores. So this judges answers, and not speed.
+The machine was overloaded by other work throughout, with a load of 50 to 250 on 32 cores. So this judges answers, and not speed.
 
 **No write was lost, no answer was wrong, and no process crashed or hung.** One bug of service was found, [H680](bugs/h680-a-refused-deletion-holds-up-a-backup.md), and one in the torture.
 
@@ -16,10 +16,10 @@ The first three scripts are in `e2e/scripts`, and run when exploring. The first 
 | The parallel import | `imports/killed_import_loses_items.py`: empty files, files of two gzip members, blank lines, large items and repeated keys | 14 interruptions, each with a node's crash, in four imports |
 | Gathered writes | `power.py`: all three disks lose what wasn't synced | 25 cuts, and 17,497 writes |
 | Reservations | `reservations.py`: the partners' table stalls while the pool's splits and merges | 24 stalls. At most 91% of the budget was served in any 10 s |
-| The snapshot of maps | `maps.py` | 80 starts of routers, 16 faults of control, 616 tables made again, and 213 keys revoked |
+| The snapshot of maps | `maps.py` | 130 starts of routers, 26 faults of control, 1,596 tables made again, and 380 keys revoked. For 50 of the starts there were 5,000 partitions, which is more than one part holds |
 | Proven keepers, and deposits as differences | `catalogs.py`, with 60 access keys, and two or three nodes of nine down | 16 returns to a catalog that was old, empty or its own. A name was called free only when nothing had been missed |
 | The cap on logs | `zones.py`, on six nodes | 7 losses of a zone, and 51,000 writes. In the three on small disks, the zone came back by snapshots |
-| All of them | `heatsink-lab torture`, at ceilings of 100 and 120 | TORTURE |
+| All of them | `heatsink-lab torture`, at ceilings of 100 and 120 | three whole runs, and one of four faults: 1.1 million operations. No budget was over 103% |
 
 ## Why a hot write's lost try can't apply
 
@@ -32,7 +32,7 @@ A router passes a refusal on only once a leader has committed a denial. The lost
 ## What the torture showed
 
 - **A fault in the test.** `power-cut-and-one-stays-down` came seconds after a node had caught up from an old disk. Control had yet to tell that node so, and it rightly took no operator's word. The fault now waits for `/replicatedz` first. It has since passed straight after `forgetful-majority`.
-- **Bystanders were refused as `busy`**: BUSY. We put that down to the machine's load, and did not prove it.
+- **Bystanders were refused as `busy`**, 23 times in the first whole run and once in the second, while the machine's load was 100 to 250. The third had a load of about 50, and broke nothing. We put them down to the load, and did not prove it.
 
 ## A false alarm
 
@@ -40,7 +40,7 @@ In one run a node and a router vanished without a word. Both were paused at the 
 
 ## What wasn't tried
 
-- A snapshot of maps in several parts, and directories as patches. Those need thousands of partitions, or 50 nodes, and were only read.
+- Directories as patches, which need 50 nodes. They were only read.
 - Keepers whose disks go back with the catalog, on real processes.
 - Disks that fill during a repair, and repairs' deadlines.
 - Wrong clocks under the calendar.
