@@ -100,3 +100,7 @@ Sleeping in the kernel once lost a tournament at full size, on hosts like these,
 | Bystanders refused, of 267,000 | 40, 1,827, 0 | 564, 693, 0 |
 
 So they save 7% here, far less than on one machine, and the machines' switches between threads didn't fall. Most of those belong to the tunnel and the disk. The refusals and the calm's p99 follow the hosts' bad spells more than the build. Nothing collapsed, so naps stay.
+
+## The second run
+
+Two questions need the full size again, since a tenth of it didn't refuse. Where does the time go with all of this release's changes? And is the window really what refuses bystanders? If it is, a build whose windows [aim at 700 ms](../experiments/full-size/wide-window.patch) will refuse far fewer, and serve no less. If the machines are simply full, it will only queue for longer.
