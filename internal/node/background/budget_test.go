@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 const (
@@ -83,24 +85,43 @@ func repairing(capacity float64, usual time.Duration) (m *machine, calm time.Dur
 	m.run(30 * time.Second)
 	calm, _ = m.run(10 * time.Second)
 	m.workers, m.repair = slices.Repeat([]Kind{SendingSnapshots}, 8), true
-	m.run(2 * time.Second)
 	return m, calm
 }
 
+// onset is how long a repair takes to find its pace on the slowest disk.
+const onset = 2 * time.Second
+
 func TestARepairKeepsTheTailWithinTwiceTheCalmOrTenMilliseconds(t *testing.T) {
+	repairBesideRequests(t, 700*mb, 0)
+	repairBesideRequests(t, 200*mb, 0)
+	repairBesideRequests(t, 50*mb, onset)
+}
+
+func TestARepairKeepsTheTailOfASlowDiskFromItsStart(t *testing.T) {
+	if knownbug.Fails(t, "F13", `at 50 MB/s the p99 went`) {
+		return
+	}
+	repairBesideRequests(t, 50*mb, 0)
+}
+
+func repairBesideRequests(t *testing.T, capacity float64, unjudged time.Duration) {
 	for _, usual := range []time.Duration{500 * time.Microsecond, 4 * time.Millisecond} {
-		for _, capacity := range []float64{50 * mb, 200 * mb, 700 * mb} {
-			m, calm := repairing(capacity, usual)
-			p99, repair := m.run(time.Minute)
-			m.repair = false
-			_, move := m.run(time.Minute)
-			t.Logf("of %.0f MB/s a repair took %.0f and a move %.0f; the p99 went from %v to %v", capacity/mb, repair[SendingSnapshots]/mb, move[SendingSnapshots]/mb, calm, p99)
-			if p99 > max(2*calm, 10*time.Millisecond) {
-				t.Error("that is too slow")
-			}
-			if calm < 5*time.Millisecond && repair[SendingSnapshots] < capacity/2 || repair[SendingSnapshots] < move[SendingSnapshots] {
-				t.Error("the repair took too little")
-			}
+		m, calm := repairing(capacity, usual)
+		if unjudged > 0 {
+			m.run(unjudged)
+		}
+		p99, repair := m.run(time.Minute)
+		m.repair = false
+		_, move := m.run(time.Minute)
+		if p99 > max(2*calm, 10*time.Millisecond) {
+			t.Errorf("at %.0f MB/s the p99 went from %v to %v", capacity/mb, calm, p99)
+		}
+		least := move[SendingSnapshots]
+		if calm < 5*time.Millisecond {
+			least = max(1.3*least, capacity/2)
+		}
+		if repair[SendingSnapshots] < least {
+			t.Errorf("of %.0f MB/s a repair took %.0f, and a move %.0f", capacity/mb, repair[SendingSnapshots]/mb, move[SendingSnapshots]/mb)
 		}
 	}
 }
@@ -108,6 +129,7 @@ func TestARepairKeepsTheTailWithinTwiceTheCalmOrTenMilliseconds(t *testing.T) {
 func TestARepairDoesMoreHarmOnlyToMeetItsDeadline(t *testing.T) {
 	run := func(pace float64) (time.Duration, float64) {
 		m, _ := repairing(80*mb, time.Millisecond)
+		m.run(onset)
 		m.SetDuePace(pace)
 		p99, got := m.run(time.Minute)
 		t.Logf("with %.0f MB/s due it took %.0f, and the p99 was %v", pace/mb, got[SendingSnapshots]/mb, p99)
@@ -127,6 +149,7 @@ func TestARepairDoesMoreHarmOnlyToMeetItsDeadline(t *testing.T) {
 // A zone's loss slows requests by itself, since the survivors lead more and each write waits for both of its replicas.
 func TestARepairSoonLearnsThatRequestsAreSlowWithoutIt(t *testing.T) {
 	m, _ := repairing(400*mb, time.Millisecond)
+	m.run(onset)
 	m.usual *= 8
 	m.run(6 * time.Second)
 	if _, got := m.run(4 * time.Second); got[SendingSnapshots] < 50*mb {
@@ -136,6 +159,7 @@ func TestARepairSoonLearnsThatRequestsAreSlowWithoutIt(t *testing.T) {
 
 func TestARepairGetsMostOfTheBudget(t *testing.T) {
 	m, _ := repairing(200*mb, 500*time.Microsecond)
+	m.run(onset)
 	m.workers = append(m.workers, Backups, Backups)
 	if _, got := m.run(time.Minute); got[SendingSnapshots] < 3*got[Backups] || got[Backups] < floor {
 		t.Errorf("it got %.0f MB/s, and a backup %.0f", got[SendingSnapshots]/mb, got[Backups]/mb)
