@@ -93,6 +93,21 @@ The targets were under 1 refusal in 20,000, and no request over a second. **Both
 - Keeping eight tenths of the seats refused 95 in three seeds of `heating300`, against 82.
 - No table passed 110% of its budget.
 
+### On real processes
+
+[`experiments/pools`](../experiments/pools) sends a shape at a budget of 2,000 through the AWS SDK for Go, with a real pool and an address for each game server, to three nodes and three routers. It reads back 300 of the bystanders' items, and none was wrong in any run.
+
+These ran on a machine with two to five times as many busy threads as cores, with the old build (`af5ca1a1`) and the new at the same time. Each cell lists two seeds.
+
+| shape | bystanders' requests | before | after |
+|---|--:|---|---|
+| `heating600` | 22,500 | 0/12,245, 0/12,231 | 2/0, 3/0 |
+| `growing` | 7,300 | 0/0, 0/0, with a p99 of 608 and 421 ms | 0/0, 0/0, with 30 and 57 ms |
+| `ticks3` | 5,800 | 0/5,071, 0/3,319 | **0/5,189**, **35/133** |
+| `large-both` | 1,700 | 0/1,639, 0/1,642 | **0/961**, **0/1,654** |
+
+The last two send the most, and may have lacked CPU: with no limit on connections `ticks3` was slow too. In a quieter minute, the new build gave 59/1 and 0/0 for them on the first seed.
+
 ## What it couldn't replace
 
 We had hoped to delete one of the two older rules that keep pools free. Both still have work, so admission has grown by about 80 lines.

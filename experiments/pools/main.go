@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -61,13 +62,37 @@ func main() {
 	}
 }
 
-func gameServer(n int, m cluster.Manifest) *dynamodb.Client {
+// throttles records for how long each throttled attempt held its connection.
+type throttles struct {
+	mu   sync.Mutex
+	held []time.Duration
+}
+
+type timedPool struct {
+	*http.Transport
+	*throttles
+}
+
+func (p timedPool) Do(req *http.Request) (*http.Response, error) {
+	var connected time.Time
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected = time.Now() }}
+	resp, err := p.RoundTrip(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
+	if err == nil && resp.StatusCode != http.StatusOK {
+		took := time.Since(connected)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.held = append(p.held, took)
+	}
+	return resp, err
+}
+
+func gameServer(n int, m cluster.Manifest, log *throttles) *dynamodb.Client {
 	dialer, routers := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, byte(1+n/250), byte(1+n%250))}}, m.Endpoints()
 	pool := &http.Transport{MaxConnsPerHost: *poolSize, MaxIdleConnsPerHost: 10_000, DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return dialer.DialContext(ctx, network, routers[rand.IntN(len(routers))])
 	}}
 	return dynamodb.New(dynamodb.Options{
-		Region: "us-east-1", BaseEndpoint: new("http://" + routers[0]), HTTPClient: &http.Client{Transport: pool},
+		Region: "us-east-1", BaseEndpoint: new("http://" + routers[0]), HTTPClient: timedPool{pool, log},
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: m.AccessKey, SecretAccessKey: m.SecretKey}, nil
 		}),
@@ -80,18 +105,21 @@ func play(table string, s sim.Scenario, m cluster.Manifest) string {
 	if s.Amend != nil {
 		arrivals = s.Amend(s.Traffic, arrivals)
 	}
+	var log throttles
 	var servers []*dynamodb.Client
 	for n := range s.GameServers {
-		servers = append(servers, gameServer(n, m))
+		servers = append(servers, gameServer(n, m, &log))
 	}
 	key := func(r sim.Request) map[string]types.AttributeValue {
 		return map[string]types.AttributeValue{"pk": &types.AttributeValueMemberS{Value: fmt.Sprint(r.Hash)}}
 	}
+	lag := make([]time.Duration, len(arrivals))
 	var calls sync.WaitGroup
 	ctx, start, took, failed := context.Background(), time.Now(), make([]time.Duration, len(arrivals)), make([]error, len(arrivals))
 	for i, r := range arrivals {
 		time.Sleep(r.At - time.Since(start))
 		calls.Go(func() {
+			lag[i] = time.Since(start) - r.At
 			if db, item := servers[i%len(servers)], key(r); r.Write {
 				item["n"] = &types.AttributeValueMemberN{Value: fmt.Sprint(i)}
 				item["data"] = &types.AttributeValueMemberS{Value: strings.Repeat("x", int(r.Units)<<10-800)}
@@ -129,6 +157,9 @@ func play(table string, s sim.Scenario, m cluster.Manifest) string {
 		}
 	}
 	slices.Sort(calm)
+	slices.Sort(lag)
+	slices.Sort(log.held)
+	log.held = append(log.held, 0) // in case there were none
 	slices.Sort(surge)
 	over := func(limit time.Duration) int {
 		within, _ := slices.BinarySearch(surge, limit)
@@ -137,6 +168,7 @@ func play(table string, s sim.Scenario, m cluster.Manifest) string {
 	p99 := func(times []time.Duration) time.Duration {
 		return times[len(times)*99/100].Round(100 * time.Microsecond)
 	}
-	return fmt.Sprintf("seed %d: of %d, %d refused, %d over 100 ms, %d over 1 s; p99 %v in calm, then %v; %d wrong",
-		*seed, len(surge)+refused, refused, over(100*time.Millisecond), over(time.Second), p99(calm), p99(surge), wrong)
+	return fmt.Sprintf("seed %d: of %d, %d refused, %d over 100 ms, %d over 1 s; p99 %v in calm, then %v; %d wrong; median throttle %v; sent late by %v at p99",
+		*seed, len(surge)+refused, refused, over(100*time.Millisecond), over(time.Second), p99(calm), p99(surge), wrong,
+		log.held[(len(log.held)-1)/2].Round(100*time.Microsecond), p99(lag))
 }
