@@ -64,3 +64,22 @@ The program now logs each entry and quotes it, as a node does. Three runs, side 
 | A patch of the whole item: a put of all new bytes, with old images | 9.8 (9.4–9.8) | **2.4** | 14.9 (12.9–16.2) | 1.4 |
 
 **So the target of 1.5 is missed at 1 KB.** The least that any layout could write is the patch once in the log, and the row once: 1.3 and 1.7 times. The rest we put down, by reasoning, to rows sharing the memtable, so that items are flushed two or three times as often and reach their depth sooner. A second tree would have to take its memtable from the same memory. A full node's tree has more levels, so items alone cost more there, and the ratios should be lower. Scans of items read as many bytes with rows as without (2.2 to 2.3 for each). A day's rows took 1.3 times their size on disk, as trimmed ones wait for compactions.
+
+## On real processes
+
+[`experiments/history-cost`](../experiments/history-cost/run.sh) sends 8,000 puts a second to three nodes, each of which replaces all of an item's bytes. That is the worst case for old images. Nobody reads the stream. The store is young, with 30,000 items and a cache of 64 MiB, so this shows the log and the first compactions, and not a settled tree. Runs with and without a stream alternated three times at `eca98721`, on an idle 32-core machine, with the two sizes side by side.
+
+| items | stream | bytes on each disk for a write | over none | nodes' CPU for a write, µs | over none |
+|---|---|--:|--:|--:|--:|
+| 1,000 B | none | 4,012 (3,902–4,073) | | 584 (559–588) | |
+| | `NEW_IMAGE` | 5,031 (4,986–5,043) | 1.25 | 610 (606–637) | 1.05 |
+| | both images | 7,123 (7,087–7,152) | **1.8** | 720 (677–740) | 1.23 |
+| 256 B | none | 1,879 (1,755–1,913) | | 459 (453–461) | |
+| | `NEW_IMAGE` | 4,503 (4,444–4,540) | **2.4** | 557 (555–573) | 1.21 |
+| | both images | 3,430 (3,393–3,490) | **1.8** | 544 (511–549) | 1.19 |
+
+The target for CPU, 1.3, is met. That for bytes, 1.5, is met in one case of four.
+
+**Rows under 512 bytes cost more than rows twice their size**, which we had not expected to be so marked. A flush leaves them in its tables, and the compaction that takes them out also writes again all that it overlaps in the next level, which in a young store is the whole history. That is reasoned, and was not traced. Padding such rows to 512 bytes, so that the flush separates them, is the next thing to try. `KEYS_ONLY` was not measured.
+
+One item took 10,000 combined sign-ups a second at a ceiling of 500 (`bench crowd --preset counter`, for 5 s). None failed in any run, with both images or with no stream. Their p99 was 9.0 ms (8.2–9.4) with the stream, and 8.7 (8.6–9.4) without.
