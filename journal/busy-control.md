@@ -3,11 +3,36 @@
 [The full-size run](full-size.md#restarted-routers-waited-for-maps) showed that control couldn't give restarted routers their maps. `heatsink-lab scale control` then showed more: three real control processes among stand-in nodes and routers, with 50 tables for each node.
 This page has what was changed, and why. [The roll call](proven-keepers.md) has a page of its own.
 
+## Results
+
+These are from a machine of 32 cores that ran nothing but two to four such rigs. *Before* is `af5ca1a1`. Figures marked * had four cores for all of control and four for the stand-ins, on a host that withheld a quarter of them, and their *after* is from halfway through this work. The others had eight and eight, at `f03d0b03`. Each figure is one trial, and those of a cell share a cluster.
+
+| | target | before | after |
+|---|---|---|---|
+| 200 routers start together, at 600 nodes: all have every map | 3 s | none, in three trials * | 1.1, 0.8, 1.1 s; and **4.4, 3.5**, 2.3 s * |
+| MiB more for control meanwhile | 256 | 286, 178, 272 * | 99, 32, 21; and 185, 90, 133 * |
+| Cores for 50 consoles, and the metrics every second | 0.1 | 0.56, and no look was answered in 10 s * | **0.15**, 0.06, 0.04 * |
+| After a failover at 600 nodes: a map, and every leader known | | 3.9 s and 6.7 s * | 1.9 s and 5.2 s * |
+| At 1,200: a map | 3 s | 5.1 s † | 3.0, 2.4, 2.6 s |
+| At 1,200: every leader | | 8.0 s † | **15.0, 10.1, 11.6 s** |
+| At 2,000: a map, and every leader | | 10 s and 19 s † | 3.7 s and **28.9 s** |
+| At 2,000, after an outage: every leader | 10 s | not in a minute † | **35.5, 27.7 s** |
+| Deposits while 30,000 tables are created | | 658 MB * | 96 MB * |
+| Deposits for one change to a table | | 413 KB * | 17.5 KB * |
+| That change takes | | 42 ms * | **67 ms** * |
+| Bytes for a directory, on average | | 1,100 * | 550 * |
+
+† is from the rig's prototype, on another machine. The old build didn't finish creating 60,000 tables in the time that we had, so **knowing every leader after a failover may have become slower**.
+The six failovers and outages without a mark had one election each, and no node was taken for silent. A process that is off its cores for 750 ms still loses Raft's election.
+
+**Settling at 2,000 nodes misses its target threefold.** In a profile at 1,200 nodes on a busy machine, the controller's one lock was held for most of that time. A partition's first report took about 15 µs under it, and censuses and plans took their shares. Decoding reports took twice as much CPU again, outside the lock, since those that are refused or put off come again whole.
+We would next have a report name its partitions by ID and generation, and count again only the tables of a node that has changed. A reading of the metrics takes no rest, so while nodes come and go each still counts every partition.
+
 ## Starting routers (F60)
 
 Each router listed the busiest tables, which held the controller for 30 to 45 ms, and then asked for every map by name. Two hundred of them got nothing, gave up after 5 s, and control still did the work.
 
-Now one snapshot is encoded for all, in compressed parts of 4,096 routes. The question was how to share it without giving anybody an old map.
+Now one snapshot is encoded for all, in compressed parts of 4,096 routes, which come to 3.6 MB. The question was how to share it without giving anybody an old map.
 
 | option | verdict |
 |---|---|
@@ -22,11 +47,11 @@ A control of release 0.4 doesn't know the call, and the router then loads by nam
 
 ## Deposed for load
 
-We found four ways in which load cost the elected process its job, or kept it from settling. A machine that was four to eight times oversubscribed showed each of them within a minute or two, and was of no use for timing.
+We found four ways in which load cost the elected process its job, or kept it from settling. A machine that was four to eight times oversubscribed showed them within a minute or two, and was of no use for timing.
 
-1. **The handover to a process that more nodes reach.** A caller tries the others after 300 ms, so the followers of a late leader hear everybody. A log showed six handovers in 90 s, one of them for 1,188 nodes against 1,187. Each successor had the same work, and a catalog to load. A leader now concludes nothing while it is loading, or within 3 s of having kept a report waiting, or of its goroutines having waited 250 ms for a turn.
+1. **The handover to a process that more nodes reach.** A caller tries the others after 300 ms, so the followers of a late leader hear everybody. A log showed five handovers in 50 s, one of them for 1,188 nodes against 1,187. Each successor had the same work, and a catalog to load. A leader now concludes nothing while it is loading, or within 3 s of having kept a report waiting, or of its goroutines having waited 250 ms for a turn.
 2. **Callers multiplied the work.** After a follower's refusal a caller came back in 20 ms, with its whole report. It now waits 300 ms if the process that is named has its call already.
-3. **A late leader looked cut off.** After 2 s a node sends its report through a follower too. The leader then searched for a way to that node, which is a TLS handshake on every follower, for each of hundreds of nodes. We saw Raft's elections 6 s after each of four elections in a row, and take this for the cause. A relayed copy is now refused while the straight one waits.
+3. **A late leader looked cut off.** After 2 s a node sends its report through a follower too. The leader then searched for a way to that node, which is a TLS handshake on every follower, for each of hundreds of nodes. We saw Raft's elections 5 to 8 s after each of three elections in a row, and take this for the cause. A relayed copy is now refused while the straight one waits.
 4. **Reports had too little of the controller's time.** They shared it with a plan every 500 ms and with each census, however long those took. Both now rest three or four times as long as they ran.
 
 Besides, a call whose caller has gone is dropped when its turn comes. Sixteen full reports may ask for the controller at once. Others count as brief ones after 200 ms, and are asked for again, so their nodes never seem silent.
@@ -60,6 +85,17 @@ While nodes come and go, each census still counts everything. The order of the b
 
 A raised budget splits a table on the nodes that it has. The pieces are idle, and 160 of them are nothing beside a node's 500 others, so balancing left them until the load came.
 Control already evened out the partitions of [announced keys](announcements.md), whatever else the nodes hold. The same now applies to the partitions that a budget calls for, once some node has twice its share of them. The rule needs no record, so a new leader carries on.
+
+Three things held it up, of which the tests had shown none:
+
+| | 160 partitions among 30,000 tables on 600 nodes |
+|---|---|
+| Before | One node led all 160 after a minute |
+| As first built | Spread in 34 s. But on six real nodes it once stopped with 30 of 60 on one. Late nodes take no leader, which can pass for being as even as can be, so it now tries again while the table is crowded |
+| Another trial | One node still led 50 after a minute. There were 880 moves in that time, about as many as balancing and spreading together could have. Spreading now has room of its own |
+| A third | One node led all 160. A new table is on the lightest nodes, to which balancing sends one large replica after another, and each fills a node's allowance for 15 s |
+| With twice that allowance for spreading | 12.7, 9.3 and 11.2 s, on a busy machine |
+
 Giving budgets a weight in balancing was the other way. It wasn't built: most budgets are far above their tables' load, and would outweigh what is real.
 
 ## Directories and deposits
