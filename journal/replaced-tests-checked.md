@@ -81,3 +81,47 @@ A model that wrote none of these read them for lost data, wrong answers, deadloc
 | seed 9000000046, marked for H14 | **Weaker, by one promise in one seed.** The mark applies only if the partition has a leader and under 5% of the hashes have one, which is H14. The seed was run: it breaks that promise and no other. Whether it was only reshuffled into that state was not traced. |
 | `TestAClusterWithNoLevelTakesTheNewestThatAllSupport`, `TestAStoppedClusterBelowTheOldestLevelTakesTheNewest` | As strict. Each gains a keyring, as a founded catalog has, and asserts the same. The empty catalog has a new test, which demands the opposite. |
 | `TestTheFresherOfTwoSurvivorsIsSalvaged` | As strict. It answers one more question, and demands the same orders. |
+
+## Streams, pools, repairs and the other changes since `af5ca1a1`
+
+A model that wrote none of these read every change to an existing test, up to `2e862a7b`. The verdicts are from reading, unless a run is named. No bug was planted.
+
+### Wrongly weaker, and mended
+
+| test | what was wrong | now |
+|---|---|---|
+| `TestARepairKeepsTheTailWithinTwiceTheCalmOrTenMilliseconds` | Its limit of 10 ms is the new target. But it also left out a repair's first 2 s, which the tests that it replaced had judged. With them, the slowest disk fails: 10.4 ms against 10, and 39.7 against 37.2. | The two quicker disks are judged from the start. So is the slowest, in a test that is marked for F13. |
+| the same | A repair had to take only as much as a move, and not 1.3 times that. | It is 1.3 again on the old test's machine. On the new, slower one, the slowest disk gives 1.2. |
+| seed 7 of `TestNoSeedKeepsABystanderWaitingAsASurgeOn300KeysFillsTheLinks` | Its mark excused any number of waits and refusals. It has 91 and 4. | It excuses under 100 and under 10. F1's entry had told of refusals only from 600 keys on. |
+
+### Weaker, for a reason
+
+| test | verdict |
+|---|---|
+| the cold disk's scenarios | **A throttled write may take one more read, so the limit is not the old one.** We played the flooding key's 60 seeds without that allowance, and all broke the old limit (F330). To mark them all would excuse any wait. The try at the leader keeps its limit, and one seed keeps all of it, marked. |
+| the torture's `power-cut-and-one-stays-down` | It first waits until no node counts as an old copy. `trust-disks` is documented to refuse before that, so the test was wrong. But the torture no longer cuts the power in those seconds. |
+| the torture's tables | Four have streams, which adds checks. But all that take transactions or combine writes are among them, so the torture no longer tries those without a stream. |
+| `TestLosingManyNodesCausesNoStampede` | It allows 810 moves at once, not 512, since repairs are now meant to grow with the cluster. The limit for each node stands. |
+| `bench disk` | A refill's p99 also passes under 10 ms, which is the new target. |
+| the simulation's check that all rows go (new) | It skips a whole table once any of its rows is dated ahead, and doesn't ask whether a clock was wrong. That is wider than its reason. |
+
+### Marks
+
+Each seed was run.
+
+| mark | verdict |
+|---|---|
+| seed 5000900016, F9 | It fits. After an outage, five bystanders' requests take 1.6 to 1.8 s, waiting for tokens. No other promise breaks. |
+| seed 9000900002, H14 | It fits. Narrow partitions have leaders and are refused, while under 5% of the hashes have one. Why the rest had none was not traced. |
+| seed 1000620092, no longer F139 | It passes, and is still run. That is a reshuffle and no fix: F139 keeps its entry, and its slow test on real processes. |
+| the returning players (F1), and seed 2 of the dearer items (F6) | The limits are the old ones, and each mark excuses exactly one refusal. These and seed 7 are the three failures that [the check above](#wrongly-weaker-and-not-mended) foretold, with the same counts. So they come from checking throttles, and not from the changes since. |
+
+### As strict, or stricter
+
+- **Scenarios check every throttled write**, as routers do. That mends what was left open above. Their longer end gives no request more time, since each attempt is still held to 5 s.
+- **Simulated game servers** now keep a router for each connection, and don't pick one for each request. That changes older tests' workload. With the old choice put back, all three tests in `gameservers_test.go` pass too.
+- **`case-lost-decider`** has the same checks, and still reaches its state. In one run, three acknowledged transactions were left locked, `settle-locks` committed them, and K28 showed as before.
+- **The importer's tests** stop a run at an exact checkpoint, and not after a count of batches. They now also resume with a gap before the finished windows.
+- **F134 and F60** lost their marks and assert the same or more. F60's control now answers `GetMaps`, so beside control of 0.4 that bug remains, as the runbook says.
+- **F10's test of writes in doubt** asked admission to serve them. Its replacement asks that they be decided soon, which is the promise.
+- **The rest** follow new signatures, or add to what they compare. The scripts' rigs set the ceiling of 500 that was the default, so their load is the same.

@@ -145,4 +145,5 @@ The runs that were to confirm this, at `f0104e1`, had a starved host: `retries` 
 ## Tests
 
 Each rule has a test of its order or its bound. `TestAnotherTablesBatchesDoNotSlowQuietTables` runs the benchmark on real processes, and is still marked as expected to fail.
+`TestARepairKeepsTheTailOfASlowDiskFromItsStart` is marked too: on a modelled disk of 50 MB a second, a repair's first 2 s take that minute's p99 up to 7% past its limit.
 The tournaments have no such test: [it takes many openings](../intervals.md) on an idle machine to tell such ratios apart.
