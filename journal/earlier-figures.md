@@ -255,3 +255,21 @@ heatsink bench peak --runs 1 --parts rate --duration 36m --keys 3000000 --skew 0
 A node's memory stayed at 184 to 186 MiB. Its disk grew until the first request IDs expired, and then stayed between 1.11 and 1.19 GB; that is only one whole cycle of expiry.
 IDs were then kept for 11 to 22 minutes. They are now kept for 26 to 52, so allow 2.4 times as much for them: about 0.1 MB for each write a second, on each replica, beyond these figures.
 To follow the disk and the cache in a run of your own, read the nodes' [metrics](../docs/reference.md#metrics) `disk_bytes` and `cache_misses_total`.
+
+## Speed before naps
+
+`peak --runs 1 --duration 5s --cores 9`, with the stores in turn on an idle machine. The targets are those of the time.
+
+| | requests a second at the peak | CPU for each at 5,000 a second, µs | p99 at that rate, ms |
+|---|---|---|---|
+| Heatsink, at `e50e4b62` | 79,378, 64,145, 73,944 | 632, 675, 659 | 3.5, 5.3, 3.6 |
+| at `2ebfe65`, before indexes and transactions | 74,319, 85,573, 81,215 | 884, 936, 836 | 6.4, 5.5, 3.0 |
+| at `03e795b`, the first version | 50,628, 54,531, 57,593 | 1,049, 1,086, 1,057 | 3.3, 6.0, 5.1 |
+| etcd 3.7.4 | 57,475, 48,608, 55,510 | 900, 957, 926 | 7.1, 9.7, 8.3 |
+| MongoDB 8.3.7 | 8,671, 8,879, 9,038 | 1,433, 1,380, 1,387 | 58, 74, 71 |
+| Heatsink over etcd | **1.38, 1.32, 1.33** | **0.70, 0.71, 0.71** | **0.50, 0.55, 0.43** |
+| the target | 2 | 0.4 | 0.38 |
+
+- Heatsink's figures include its router and control. The other stores run without TLS or authentication.
+- A linearizable read costs MongoDB a replicated write. With the weaker `majority` reads, one shorter run peaked at 15,414.
+- Heatsink refused 0, 0 and **12** requests at the peak, the 12 as `hot-key`. A refusal costs a router **38 to 48 µs**, against a target of 12.

@@ -52,3 +52,34 @@ Each was tried on top of huge pages, naps and gathered writes, in three rounds s
 
 The last one shows. But as tried, the filter is filled by a scan at each start and never forgets, a key that it misses would apply a write twice, and the simulation's store has none, so no seed would take the new path. In a cell, all reads of the store but those of items were under 1% of a node's CPU.
 It needs a filter for each of the two volumes of IDs, dropped with its volume, and a simulated store that answers the same question. That is the next saving to build.
+
+## What is left
+
+With huge pages, naps, gathered writes and the router's changes, [the peak](../docs/performance.md#speed) is 1.45 times etcd's, and a request at 5,000 a second costs 0.63 of its CPU. **The targets were 2.2 and 0.45, and both are missed.** The prototypes had reached 1.9 and 0.5.
+They had the five smaller savings too, and a third replica that waits. They also marked their heaps for huge pages, and gathered for ten times as long. We didn't run them beside this build, so we can't divide the gap among those.
+
+Tournaments in the same call, in turn with `af5ca1a1`, gave bystanders' reads a p99 of 2.6, 2.9 and 3.0 ms in the calm against 10.7, 3.1 and 3.0, and of 4.4, 4.4 and **4.7** in the surge against 63, 5.5 and 4.6. The host withheld much CPU in the older build's first run.
+
+The floor is a program that only sends the packets, signs, seals and syncs, on the same kind of machine.
+
+| µs for a request | the floor | nodes | router | control | over the floor |
+|---|--:|--:|--:|--:|--:|
+| At the peak | 12 to 13 | 44 | 39 | 2 | 6.8 times |
+| At 5,000 a second | 152 to 186 | 402 | 115 | 32 | 3.2 times |
+
+This is one `perf` profile of the nodes, at 2,500 requests a second on 50 tables, on a busy machine:
+
+| | % |
+|---|--:|
+| Sleeping and waking: Go's scheduler 12, the loops 7, the monitor thread 4 | 23 |
+| Sending and receiving, with TLS and encoding | 20 |
+| Raft: its steps, `Ready`, messages and the log | about 15 |
+| Syncing | 12 |
+| Admission, and taking requests in | 7 |
+| Committing to the ring and the layer, and draining it | 5 |
+| Applying | 4 |
+| Evaluating writes, and reading the store | 2 |
+| All else | 12 |
+
+Allocating is about a tenth, spread over those rows: roughly 190 objects for a request, of which no one site makes over 8%. So nothing large is left that does no work. What remains is to send fewer messages for a request, or to make each lighter than Raft's and protobuf's structures allow.
+Control's part is fixed, and is mostly its catalog's heartbeats, for each of which it lists and reads its log.
