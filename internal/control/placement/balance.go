@@ -184,12 +184,20 @@ func (pl *plan) transfer(from *node, c choice) {
 
 // mayLeadMore is false of a node that is busy with a repair, whose network is no better, or that a router or one of the replicas can't reach.
 func (n *node) mayLeadMore(p *partition, now time.Duration) bool {
-	return n.condition == Up && n.traffic <= balanceTraffic && n.hasNetworkFor(p.leader) && !n.harderToReach(p.leader, now) && n.cutFrom(p.seats...) <= p.leader.cutFrom(p.seats...)
+	return n.traffic <= balanceTraffic && n.fitToLead(p, now)
+}
+
+func (n *node) fitToLead(p *partition, now time.Duration) bool {
+	return n.condition == Up && n.hasNetworkFor(p.leader) && !n.harderToReach(p.leader, now) && n.cutFrom(p.seats...) <= p.leader.cutFrom(p.seats...)
 }
 
 // welcomesLeader is also false of a node that has lately had to be relieved. It is for transfers that only even things out.
 func (n *node) welcomesLeader(p *partition, now time.Duration) bool {
-	return n.mayLeadMore(p, now) && now >= max(n.congestion.sparedUntil, n.badLinkUntil)
+	return n.welcomesLeaderWithin(balanceTraffic, p, now)
+}
+
+func (n *node) welcomesLeaderWithin(traffic int, p *partition, now time.Duration) bool {
+	return n.traffic <= traffic && n.fitToLead(p, now) && now >= max(n.congestion.sparedUntil, n.badLinkUntil)
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {

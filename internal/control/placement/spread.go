@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// spreadTraffic leaves room beside a move for balance. A new table is on the lightest nodes, to which those go one after another.
+const spreadTraffic = 2 * heaviestMove
+
 // Crowded reports whether some node leads or holds more than twice its share of the partitions, among the nodes of their cells.
 func (c *Cluster) Crowded(ids []ID) bool {
 	s, homes, nodes := newSpread(c, ids), map[int]bool{}, 0
@@ -68,7 +71,7 @@ func (s *spread) add(p *partition, sign int) {
 func (s *spread) transfer(p *partition) bool {
 	to := p.leader
 	for _, n := range p.seats {
-		if s.led[n] < s.led[to] && n.welcomesLeader(p, s.now) {
+		if s.led[n] < s.led[to] && n.welcomesLeaderWithin(spreadTraffic, p, s.now) {
 			to = n
 		}
 	}
@@ -89,7 +92,7 @@ func (s *spread) move(p *partition) bool {
 			s.obstacles(p, to, others) > 0 || to.sharesZone(others) > from.sharesZone(others) {
 			continue
 		}
-		if to.hasRoom(p, heaviestMove) && p.leader.hasRoom(p, heaviestMove) && s.moves < 3*maxMoves/4 { // balancing can keep half under way for hours
+		if to.hasRoom(p, spreadTraffic) && p.leader.hasRoom(p, spreadTraffic) && s.moves < 3*maxMoves/4 { // balancing can keep half under way for hours
 			s.take(Move, p, from, to, s.reason)
 		}
 		return true
