@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+**Result.** 600 nodes and 200 routers serve 99% of 1.5 million requests a second with no wrong answer, but slowly, and refuse about one bystander's request in 200. Requests mostly wait, and the worst of it is on the few routers whose hosts withhold their CPU. [The second run](#the-second-run) has the current table, and [what stands in the way](#what-stands-in-the-way) comes last.
+
 ## The questions
 
 One machine serves about 10,000 requests a second in production's shape, and has no network. So these need separate machines:
@@ -69,7 +71,7 @@ A window lets a router have as much under way on a node as that answers in 175 m
 
 **Shrinking the windows probably relieved nobody.** Hosts withheld about as much at a tenth of the load as at all of it (a median of 1.4 cores against 1.7), and refusals began at a fifth of the load. In [a model](../internal/router/routing/thin_streams_test.go) whose node has room for any load and answers in 250 ms, a quarter of those 28 requests are refused, and at 350 ms nearly two thirds. That is [F11](bugs/f11-a-delay-that-fills-nothing.md). We can't show that it is all: the windows' sizes weren't recorded, and the worst hosts' nodes were really short of CPU. Nodes called themselves slow 310 times, and handed over what they led.
 
-A router can't tell such a delay from a queue except by trying more load, and a stream of 28 requests a second is too thin to show what a try gained. **The node could make that trial**, with 200 times the evidence, and tell all routers what delay to tolerate. That is the next design, and it was not built.
+A router can't tell such a delay from a queue except by trying more load, and a stream of 28 requests a second is too thin to show what a try gained. **The node could make that trial**, with 200 times the evidence, and tell all routers what delay to tolerate. It was not built, and [the second run](#the-second-run) lowered its priority.
 
 ## The faults
 
@@ -104,3 +106,49 @@ So they save 7% here, far less than on one machine, and the machines' switches b
 ## The second run
 
 Two questions need the full size again, since a tenth of it didn't refuse. Where does the time go with all of this release's changes? And is the window really what refuses bystanders? If it is, a build whose windows [aim at 700 ms](../experiments/full-size/wide-window.patch) will refuse far fewer, and serve no less. If the machines are simply full, it will only queue for longer.
+
+`10f32304` and then its wide twin ran on another set of 253 machines, once each, for 335 core-hours. These hosts withheld half as much from the storage machines, so **this table can't be compared with the first**. Two front machines' archives were too large to fetch, so the counts are of 196 generators of the 200.
+
+| | the limit | `10f32304` | with wide windows |
+|---|---|--:|--:|
+| Served in the calm, of what was offered | all | 99.3% | 99.6% |
+| Wrong answers | 0 | 0 in 291 million | 0 in 291 million |
+| Bystanders refused: calm, tournament | 0 | 0.53%, 0.34% | 0.96%, 0.33% |
+| Then a machine is frozen, routers restart, a zone is frozen | 0 | 0.31%, 0.47%, 3.3% | 0.27%, 0.90%, 5.3% |
+| Bystanders' reads in the calm: typical, slowest 1% (ms) | Two bare round trips: 37 under this load, and 7 idle | 92, 1,307 | 90, 1,281 |
+| The same in the tournament | | 110, 1,414 | 119, 1,690 |
+| CPU for a request: router and nodes (µs) | 335 together | 126 and 296 | 125 and 283 |
+
+| phase, in seconds | half had finished | 90% | the last |
+|---|--:|--:|--:|
+| 600 nodes start | 1.9 | 2.6 | 3.2 |
+| 30,000 tables are created | 22.4 | 22.4 | 22.5 |
+| 200 routers start at once, and load every map | 2.5 | 2.7 | 3.7 |
+| A router is stopped under load, and is ready again | 5.3 | 8.0 | 13.9 |
+
+| cores of eight, in the calm | routers' machines | storage machines |
+|---|--:|--:|
+| Computing: Heatsink, with its system calls | 1.9 | 2.9 |
+| Computing: the load generators | 1.5 | |
+| Sending: the tunnel, and the machine's own service and kernel workers | 1.6 | 2.1 |
+| Idle while a disk works | 0 | 0.5 |
+| Idle | 2.3 | 1.9 |
+| Withheld by the host: the mean, and the worst | 1.2, 5.0 | 0.8, 5.0 |
+
+A served bystander spent on average 63 ms in its router, 51 going to the node and back, 46 on replication, 7 in the node's queues and work, and 11 in sockets and its generator.
+
+**The guess about windows was not confirmed.** Four times the aim refused no fewer, and more once a zone was lost. These machines answered well within the old aim, so the run doesn't refute it for the first set's either. But it shows that F11 is not what remains on hosts like these, and that a wider aim is no free gain.
+
+**Here the problem is the tail.** The median front machine refused no bystander in the calm or the tournament, and its reads took 66 ms. The last five machines of 98 refused two thirds of all the reads that were refused in the calm, and took 154 to 1,115 ms. Their hosts withheld 2.7 to 5.0 cores. A router that is short of CPU reads its answers late, so to it every node looks slow, and its windows close (reasoned from the first run's gauges).
+
+**Hot keys got almost nothing:** 1,400 of their 208,000 requests a second, while a fifth of the budget went unused. A node that is late refuses them whatever the budget, and on these machines every node is always late.
+
+## What stands in the way
+
+CPU is within 1.3 times its limit, and the typical request within 2.5 times the loaded network's. In order:
+
+1. **Nothing moves load off a starved router.** A slow node hands over what it leads, but a slow router stays ready, and each generator is tied to one. It could fail `/readyz` while it is far later than its nodes say that other routers are, so that a load balancer repeats the work elsewhere. The benchmark's clients would have to heed that.
+2. **Lateness that is always there starves hot keys**, and wastes the budget.
+3. **A lost zone** refused 3.3% of bystanders, four fifths as `busy`. Survivors had 1.7 cores idle. It is not traced.
+4. **A restart under load takes 5 s, against 2.5 s for all routers at once when idle.** It is not traced.
+5. **The machines.** A bare round trip takes five times as long under load as idle, and carrying the packets takes 1.6 to 2.1 cores beside Heatsink's 1.9 to 2.9. No run at a lower rate was made, so we don't know at what rate every target would hold on them.

@@ -20,3 +20,5 @@ On one machine, a router on a simulated poor host then showed [why a core was id
 **Answers over 5 s.** A request's 4 s count from when its router reads it, so the time that it lay in its socket comes on top. Counting that time would take a system call for every request, in a router that is already behind. It was not tried.
 
 **Test.** `TestARequestThatARouterReadsLateIsAnsweredInTime` is marked, and shows that with a pause. Falling behind takes hundreds of machines, and `heatsink bench fleet` is the way to run it.
+
+**At `10f32304`**, [the full size](../where-the-time-goes.md#the-second-run) served 99% of its load. The typical router kept up, and those on starved hosts did not.
