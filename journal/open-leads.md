@@ -4,13 +4,42 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## The main job
 
-- **The simulation's scenarios send first attempts unchecked**, unless they set `OwnIDs`. No router does that any more, so the scorecard understates what a throttled write costs. Mend this before judging any change to fairness. With `mayRepeat := o.Write` in `sim/scenario.go`, the cold disk shows F330, and [three more of 113 tests fail](replaced-tests-checked.md): two refuse one bystander each, and one has 91 long waits. None is traced, and they may be only reshuffled draws.
+- **At full size, the first things to take** are in [where the time goes](where-the-time-goes.md#what-stands-in-the-way): a starved router stays ready, constant lateness starves hot keys, and a lost zone's refusals are untraced. No run was made at a lower rate.
+- **A router on a poor host still falls behind** (F14): 10,500 to 14,000 of 15,000 a second, in [one rough run](routers-lock.md) from before the naps. A router of four cores has three loops, and four are untried. The beat over every busy node is half of its lock's time.
+- **Pools' targets are missed narrowly** in [keys that heat slowly](pools.md#results). Seats are blind behind a proxy for HTTP, to clients over about 2.5 ms away, and to the benchmarks' own game servers, which pick a router for each request. Batches, pages and transactions have no seats.
+- **A flood on an index's key, and a table of large batches** (F13), were neither changed nor timed again. At a ceiling of 500 the flood's table has about 160 partitions, so most refusals pay for an entry of denials. Try a ceiling of 10,000 first.
+- A line's excess is refused within 100 ms only [once it has stood for seconds](thin-streams.md#what-it-misses).
+- Hot keys wait 1.4 to 3.1 s in `tournament --preset laptop,quick,retries`, as they did before.
+- A transaction's decision that is in doubt retries admission with its locks held. An unused reservation isn't refunded.
 - **Scenarios pass partly by their draws.** They make the escrow's deposits in no time. When those crossed the network, [six of the first 172 tests](founding.md#the-escrow-in-every-simulated-run) missed their limits. Any change that reshuffles them will meet such failures. Seed 313, outside CI's range, breaks a bystander's wait.
 - **A throttled write holds its connection for 5 to 10 ms**, where it was 1. A pool of 50 fills at 5,000 to 10,000 throttles a second, and a refusal costs 30 to 65 µs more. [The next design](checking-every-throttle.md#what-was-built) is for leaders to log denials by lot ahead of time.
 - In `write-storm`, bystanders' p99 rises 1.8 to 41 times. The target is 1.1.
 - During splits, about 1 hot write in 400,000 is `unreachable`, as in 0.4.
 - A flood of batches over budget is now decoded, and has not been timed.
 - `TestACrowdOfHotIndexKeysCostsOnlyItself` had 28 refusals once on overloaded cores, against a limit of 5. Alone it had 4.
+
+## Control, repairs and bulk work
+
+- **Control takes about 30 s to settle at 2,000 nodes**, against 10, and has no marked test. Its lock costs 15 µs for each partition. Knowing every leader after a failover took 10 to 15 s at 1,200, where an earlier trial on another machine had 8, so it may have become slower. A change to a table went from 42 to 67 ms, in one run each.
+- A new control process spreads every crowded table, even while a third of the nodes are down: 193 moves in 7 s. That may compete with repairs.
+- **A lost zone is rebuilt at 23 to 30 MB a second**, against 50, and bystanders' p99 then rises fivefold. [That was on one shared disk](repair-deadlines.md), and needs a disk for each node. A sender reads each separated value by itself, which is 40% of a rebuild's CPU. The last tenth of a rebuild took a quarter of its time.
+- Stalls of 47 to 68 ms show in the stage "execute", with no repair too. The four longer ones of the earlier trial are still unexplained.
+- A restore under traffic and a backfill have not been made faster.
+- The console's notice of repairs and its column for disks have not been seen in a browser. The hold on a router's stop has not run under systemd or Kubernetes.
+- Deleting one backup from a write-once bucket is tried for ever, and a scheduled set there can start ten minutes late.
+- Idle control costs 0.15 of a core, for etcd's heartbeats, each of which reads its log's folder.
+
+## Streams
+
+- **Bytes written miss their target of 1.5 times**, at [1.25 to 2.4](history-on-disk.md). No second tree was built. Padding rows under 512 bytes is the next thing to try.
+- Comparisons of replicas skip the history's rows. The simulation has no salvage.
+- A table without a stream was not timed against the build before. The torture no longer runs transactions or combined writes on such a table.
+- `sim/trimming.go` exempts a whole table once any row is dated ahead, which is wider than its reason.
+- Only `CreateTable` and `UpdateTable` are checked for fields that control of 0.4 would keep unread (`router/levelled.go`). A new field in another call needs the same.
+- For restores to a time: locks don't store their timestamps, and a history must be asked to keep at least new images.
+- If on-demand tables get a budget of 40,000, see that their streams don't get hundreds of shards. One poller lists only 100.
+- KCL and Flink have not been run. A stopped consumer can't be shown while others read.
+- Seed 21000900105, outside CI's range, waits for `trust-disks` as documented, which the simulation doesn't excuse.
 
 ## Limits that could be lifted
 
@@ -35,6 +64,9 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Seen once or twice
 
+- `TestMergesUnderHeavyWritesRefuseNothing` throttled one write at full size, on a busy machine, in a second when every request took 25 to 100 ms. It then passed ten times. That second came just after the processes' start, when they first move memory onto huge pages, so that may be the cause.
+- `TestANodeThatIsStuckInItsDiskIsGivenUp` failed once on an overloaded machine, as both survivors stalled on flushes. The torture refused bystanders as `busy` in three runs on that machine, and none once it was quieter.
+- A merge that can't be made times out with a 500 that blames control.
 - The outside check ran once at `704cf05f`, for 121 of its 122 scenarios. No promise about data broke. Nine about service did: P20, P30, P31, P33, P36, P80, P90 and P120 in ways that fit known issues, and P42 by one read that took 1.54 s as a node's link turned slow, which resembles F109. P33 broke 1,986 times in 252,588, and has not been compared with 0.4's count.
 - With every node down, `settle-locks` names them, says that 0 items wait, and exits 0. `roster.checkAllSeen` would mend that, as it did [H441](bugs/README.md), but the command is meant to be run just after nodes are lost.
 - Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
@@ -47,7 +79,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Not tried
 
-- The planted bugs and `.ci/explore` have not been run since 0.4. Nor has the outside check's scenario `zones`, to its end.
+- The older planted bugs and `.ci/explore` have not been run since 0.4, and those of streams not since their seeds were last reshuffled. Nor has the outside check's scenario `zones`, to its end.
 - The fixes of H400, H420, H421, H440 and H441 were written by those who found them, and a second reader ran only those of H421 and H441 on real processes. Comparisons and shared refills have not met cuts, full disks or lost unsynced writes there.
 - Eight pinned seeds were reshuffled by the escrow. They pass, but may no longer show the cases that they were kept for.
 - Nothing on real processes has waited out the 10, 25 or 41 minutes on which imports and restores rely.
@@ -58,7 +90,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Where the plans were wrong or silent
 
-- **Streams** have only their first step: [a deeper tree halves refills](history-on-disk.md), so history needs a tree of its own. The partitions' clocks, commit times and rows are not begun. A decision's reply is made before its entry applies, so it can't simply carry a commit time that applying assigns.
+- The plan expected expiry to need replicated state, and history a tree of its own. [A calendar in memory](expiry-calendar.md) was enough for the first, and the second was not built.
 - The interface that outside rigs follow doesn't yet name the backup status `FAILED`, `found --nodes`, or that a lost catalog needs `trust-disks` in a cluster of 0.2 or 0.3, or with exactly half of its keepers emptied. Its "never applies twice, however late it comes" holds for one request's bytes, and not for a retry that is signed over 10 minutes later.
 - Derived IDs and a table's ID were [not enough for imports](imports.md#what-that-alone-would-have-left), so that package grew.
 - Checking every throttle [starved bystanders in small pools](checking-every-throttle.md#what-it-costs) until the gaps were shortened.
