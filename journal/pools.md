@@ -97,16 +97,26 @@ The targets were under 1 refusal in 20,000, and no request over a second. **Both
 
 [`experiments/pools`](../experiments/pools) sends a shape at a budget of 2,000 through the AWS SDK for Go, with a real pool and an address for each game server, to three nodes and three routers. It reads back 300 of the bystanders' items, and none was wrong in any run.
 
-These ran on a machine with two to five times as many busy threads as cores, with the old build (`af5ca1a1`) and the new at the same time. Each cell lists two seeds.
+The old build (`af5ca1a1`) and the new ran alternately, on three seeds. These two shapes had eight cores each of an otherwise idle 32-core EPYC, whose host held up the first old run:
+
+| shape | bystanders' requests | before | after | their p99, ms |
+|---|--:|---|---|---|
+| `heating600` | 22,400 | 0/11,473, 0/11,118, 0/9,625 | 0/0 in all | from 4,055–4,495 to 10–36 |
+| `heating300` | 22,400 | 0/1,602, 7/701, 0/1,117 | **16/9, 26/6, 17/6** | from 1,214–1,337 to 22–53 |
+
+`ticks3` and `large-both` ran out of time there, as reading back takes long on their tiny read budgets. So these ran on a machine with more busy threads than cores. A star marks runs whose generator sent over 0.7 s late at p99.
 
 | shape | bystanders' requests | before | after |
 |---|--:|---|---|
-| `heating600` | 22,500 | 0/12,245, 0/12,231 | 2/0, 3/0 |
-| `growing` | 7,300 | 0/0, 0/0, with a p99 of 608 and 421 ms | 0/0, 0/0, with 30 and 57 ms |
-| `ticks3` | 5,800 | 0/5,071, 0/3,319 | **0/5,189**, **35/133** |
-| `large-both` | 1,700 | 0/1,639, 0/1,642 | **0/961**, **0/1,654** |
+| `ticks3` | 5,900 | 0/1,134, 0/1,321, 0/1,303 | **39/4, 19/1,331\*, 56/6** |
+| `large-both` | 1,750 | 79/93, 0/808, 38/814 | 0/0, **0/1,666\***, 0/0 |
 
-The last two send the most, and may have lacked CPU: with no limit on connections `ticks3` was slow too. In a quieter minute, the new build gave 59/1 and 0/0 for them on the first seed.
+Three earlier pairs ran at the same time, on a still busier machine, and didn't record the generator's delay. `growing` went from a p99 of 421–608 ms to 15–57. But `ticks3` gave 0/5,189, 35/133 and 40/2, and `large-both` 0/961, 0/1,654 and 0/8, against 1,678 to 5,071 and 22 to 1,642 long waits before.
+
+- **`ticks3` refuses more than in the simulation**: up to 1 in 100, where the old build refused none and kept a fifth waiting. A late generator would stretch a player's burst into several visits, but we didn't trace it.
+- **On a starved machine seats can't be relied on.** Throttles then took 25 to 36 ms, which by itself takes half of a pool.
+
+On the idle machine, `heatsink bench tournament --preset twice,sdk` with one short opening raised bystanders' p99 1.26, 1.38 and 1.26 times, and before 4.49 (the run that the host held up), 1.40 and 1.34. Nobody was refused. Apart from that run, the slowest reads spent no time waiting for a pool, so seats play no part there.
 
 ## What it couldn't replace
 
