@@ -70,3 +70,21 @@ A page first allocated four times its size: the reply, a copy of each row, room 
 One pair of runs has a 90% interval of about ±50%, but all three agree. None of 87,000 bystanders was refused. **The target of 1.1 was missed, and the readers are the cause, not the rows.** The slowest 1% gained about 0.4 ms between client and router, and 0.4 ms between router and node. They gained next to nothing in the nodes' queues. So the routers' ration was cut to a fifth of a core. It can't go much lower: a record of 1 KB costs a router about 7 µs, so one consumer at the target of 20,000 a second needs 0.14 cores.
 
 A record was readable in 30 ms at p99, of which 20 are the gap between polls. At 20,000 writes a second into one shard that was 62, 66 and 179 ms, with the load generator itself 4 to 8 ms late. One consumer read a backlog at 36,000 to 39,000 records a second. On a machine with four times more work than cores, the same busy shard fell 6 s behind within 7 s: reading is background work, and gives way.
+
+### The smaller ration didn't help
+
+Six more pairs, at `15325f5b`, with a fifth of a core at each router:
+
+| | half a core | a fifth |
+|---|--:|--:|
+| Polls and records a second | 3,000 and 83,000 | 1,750 and 28,500 |
+| Polls refused a second | 0 | 12 to 18 |
+| Routers' cores, over those without | +1.34 | +0.89 |
+| Nodes' cores, likewise | +1.3 | +0.8 |
+| Bystanders' p99 in the surge, over that without | 1.28, 1.33, 1.36 | **1.19, 1.23, 1.37, 1.41, 1.48, 1.49** |
+| In the calm | 1.10, 1.27, 1.27 | 0.85, 1.12, 1.13, 1.14, 1.21, 1.24 |
+| A busy shard's lag at p99, in ms | 62, 66, 179 | 57, 59, 75 |
+
+None of 173,000 bystanders was refused. **The guess was wrong**: a third of the records left the surge's ratio as it was, or worse. Other changes lie between the two builds too. The cause is still unknown, and the cut stays only because it came too late to take back and measure again.
+
+The routers' 0.89 cores are over twice their two rations. So a poll costs more than the 100 µs that it is charged, or its waits do: each sleeps on a timer twice, and wakes a goroutine. That also makes the "30,000 records a second" beside the constant an estimate for one consumer of full pages, and no measurement. Next, run the consumers that follow apart from those that start over, to tell polls from bytes. If it is the polls, hold an empty one at its leader until there is a record, in place of asking 50 times a second.
