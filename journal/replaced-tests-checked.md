@@ -112,7 +112,7 @@ Each seed was run.
 | mark | verdict |
 |---|---|
 | seed 5000900016, F9 | It fits. After an outage, five bystanders' requests take 1.6 to 1.8 s, waiting for tokens. No other promise breaks. |
-| seed 9000900002, H14 | It fits. Narrow partitions have leaders and are refused, while under 5% of the hashes have one. Why the rest had none was not traced. |
+| seed 9000900002, H14 | It fits. Narrow partitions have leaders and are refused, while under 5% of the hashes have one. Why the rest had none was not traced. A later change to placement reshuffled it, so it passes and has lost its mark. |
 | seed 1000620092, no longer F139 | It passes, and is still run. That is a reshuffle and no fix: F139 keeps its entry, and its slow test on real processes. |
 | the returning players (F1), and seed 2 of the dearer items (F6) | The limits are the old ones, and each mark excuses exactly one refusal. These and seed 7 are the three failures that [the check above](#wrongly-weaker-and-not-mended) foretold, with the same counts. So they come from checking throttles, and not from the changes since. |
 

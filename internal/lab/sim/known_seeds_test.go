@@ -23,7 +23,6 @@ type knownFailure struct {
 var knownSeeds = map[uint64]knownFailure{
 	5000900016: {"F9", NotKeptWaiting},
 	9000000046: {"H14", MajorityHasTokens},
-	9000900002: {"H14", MajorityHasTokens},
 }
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
