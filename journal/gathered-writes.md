@@ -83,3 +83,6 @@ This is one `perf` profile of the nodes, at 2,500 requests a second on 50 tables
 
 Allocating is about a tenth, spread over those rows: roughly 190 objects for a request, of which no one site makes over 8%. So nothing large is left that does no work. What remains is to send fewer messages for a request, or to make each lighter than Raft's and protobuf's structures allow.
 Control's part is fixed, and is mostly its catalog's heartbeats, for each of which it lists and reads its log.
+
+In production's shape the target was a third less CPU. In `--preset streams` the whole cluster took 1,332, 1,197 and 1,111 µs for a request, against 1,539, 1,451 and 1,388: **13 to 20% less**. That was before huge pages were paced, and before the loops' sleeps had a kernel timer.
+**Not timed on an idle machine:** `--preset nodes`, bystanders' p99 through a failover, and `--updates` over TLS. In one profile of the last on a busy machine, compiling the updates was 13% of the router's CPU, and evaluating them 8% of the nodes'.
