@@ -38,3 +38,9 @@ A table that keeps its name in a new cluster then waits about 4 s for late copie
 - Each deleted backup leaves an empty file in `deleted/` for good: 30,000 a day on a daily schedule. Nothing lists that folder, but a file system's inodes can run out.
 - A job that failed once and then waits ten minutes for its turn at a node counts as making no progress.
 - The tables of a set are of different moments, so a set can hold part of a transaction.
+
+## More jobs for a large cluster
+
+A set ran 50 jobs at once, whatever the cluster's size. It now runs two for each node. In `heatsink-lab scale control --trials backup`, with 600 stand-in nodes and 30,000 tables, **208 nodes were busy, against 138**, in one run each. Control took 1.0 cores, against 0.8.
+
+The aim was every node, so that is a miss, and it isn't traced. Our guess is that the jobs collect at the slowest nodes: a job ends only when its last node has served it, and those that wait for a busy node keep their places. Then a job should be started for each idle node, and not by count.

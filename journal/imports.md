@@ -46,3 +46,16 @@ Its routers would ignore the header. The command can't simply ask for the level,
 **An export doesn't name its keys.** A forgotten `--sort-key` would make most items replace each other in silence. DynamoDB's own export has each key once, so a repeat in one that has a summary is refused. For a hand-made one the command says how many lines it left out. `--like` takes a table's description instead, which also keeps local indexes possible: they can't be added later.
 
 **Budgets had been kept in the checkpoint**, and any folder must now end with the right ones. The final ones come from the source. A run's tag lists the write budgets that runs have raised the table to, so any other value is an operator's, and stays. To get back to the cluster's default without knowing it, a limit is lowered first and then removed, since removing alone lowers nothing.
+
+## Every core
+
+An import read, checked and sent on one core, at 13 to 15 MB a second. Now files are read side by side, and cut into windows that any core takes, so one large file uses them all too. Eight windows are written at once. Their order doesn't matter, since each key is written once. The checkpoint lists the spans of positions that are done, where it had one position: with that, a kill would have repeated as many whole files as were being read.
+
+[The importer had 16 cores, and six nodes the other 16](../experiments/import-speed/run.py), with one disk and `--copy-budget 400000`. The builds ran in turn on an idle machine. The count of items was checked, and not their contents.
+
+| MB a second | `9fff0795` | `0c5aa25f` |
+|---|---|---|
+| 300 MB | 15.2, 15.0, 13.9 | 25.7, **15.2**, 26.7 |
+| 3,000 MB | not run | 67.0, 74.5, 71.5 |
+
+That is under five times, and the aim was eight. The importer used under five of its cores, and the cluster most of its 16 (from the machine's total), so the cluster is probably the limit now. A small export can't go faster, since its budget is chosen to fill it in about ten seconds. We don't know why one run took twenty. The default `--copy-budget` still holds an import to about 20 MB a second.

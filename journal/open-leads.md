@@ -8,6 +8,9 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - **A router on a poor host still falls behind** (F14): 10,500 to 14,000 of 15,000 a second, in [one rough run](routers-lock.md) from before the naps. A router of four cores has three loops, and four are untried. The beat over every busy node is half of its lock's time.
 - **Pools' targets are missed narrowly** in [keys that heat slowly](pools.md#results). Seats are blind behind a proxy for HTTP, to clients over about 2.5 ms away, and to the benchmarks' own game servers, which pick a router for each request. Batches, pages and transactions have no seats.
 - **A flood on an index's key, and a table of large batches** (F13), were neither changed nor timed again. At a ceiling of 500 the flood's table has about 160 partitions, so most refusals pay for an entry of denials. Try a ceiling of 10,000 first.
+- **The peak is 1.45 times etcd's**, where the trial patches had reached 1.9. The router's path is untouched. [A filter of request IDs](../experiments/cheaper-nodes) saves 2 to 10% of nodes' CPU, and was left out because it never forgets. `peak --preset nodes`, updates over TLS and bystanders' p99 through a failover were not timed, nor were huge pages alone since they have been paced. No test guards the yield before a nap.
+- On real processes, seats turn long waits into a few refusals: 16 to 56 in two shapes, from 0 to 7. At a budget of 100,000, waits come from one node's saturated thread.
+- `bench transactions --preset hot-pool` leaves two to four writes undecided in each run, with no fault, as it did before reservations.
 - A line's excess is refused within 100 ms only [once it has stood for seconds](thin-streams.md#what-it-misses).
 - Hot keys wait 1.4 to 3.1 s in `tournament --preset laptop,quick,retries`, as they did before.
 - A transaction's decision that is in doubt retries admission with its locks held. An unused reservation isn't refunded.
@@ -24,7 +27,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - A new control process spreads every crowded table, even while a third of the nodes are down: 193 moves in 7 s. That may compete with repairs.
 - **A lost zone is rebuilt at 23 to 30 MB a second**, against 50, and bystanders' p99 then rises fivefold. [That was on one shared disk](repair-deadlines.md), and needs a disk for each node. A sender reads each separated value by itself, which is 40% of a rebuild's CPU. The last tenth of a rebuild took a quarter of its time.
 - Stalls of 47 to 68 ms show in the stage "execute", with no repair too. The four longer ones of the earlier trial are still unexplained.
-- A restore under traffic and a backfill have not been made faster.
+- A restore under traffic and a backfill have not been made faster. [An import](imports.md#every-core) reaches five times its old rate, not eight, and [a backup of all tables](backup-sets.md#more-jobs-for-a-large-cluster) keeps a third of 600 nodes busy.
 - The console's notice of repairs and its column for disks have not been seen in a browser. The hold on a router's stop has not run under systemd or Kubernetes.
 - Deleting one backup from a write-once bucket is tried for ever, and a scheduled set there can start ten minutes late.
 - Idle control costs 0.15 of a core, for etcd's heartbeats, each of which reads its log's folder.
@@ -32,6 +35,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 ## Streams
 
 - **Bytes written miss their target of 1.5 times**, at [1.25 to 2.4](history-on-disk.md). No second tree was built. Padding rows under 512 bytes is the next thing to try.
+- Greedy consumers raise bystanders' p99 by 1.2 to 1.5 times, against 1.1. Cutting the routers' share for streams 2.5-fold didn't help, and cost consumers two thirds of their rate, so that cut should probably be undone. There is no marked test.
 - Comparisons of replicas skip the history's rows. The simulation has no salvage.
 - A table without a stream was not timed against the build before. The torture no longer runs transactions or combined writes on such a table.
 - `sim/trimming.go` exempts a whole table once any row is dated ahead, which is wider than its reason.

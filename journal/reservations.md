@@ -40,6 +40,8 @@ On real processes, we ran `bench transactions --preset hot-pool --ceiling 100 --
 
 Five more runs of seed 11 with the new build gave 2,028, 588, 22, 12 and 12 ms.
 
+**On an idle machine**, with `bench transactions --preset hot-pool --runs 1` and a new seed each time, `9fff0795` and `0c5aa25f` ran in turn. The players' p99 over the calm was 9.4, 9.4 and 8.8 before, and 1.4, 2.0 and 1.6 after, where other keys' was 1.4, 2.1 and 1.6. Both served 255 entries a second, refused no player and gave no wrong answer. Both left two to four writes undecided in each run, which we didn't trace.
+
 ## One conflict could get the pool locked for good
 
 A router that met a lock on the pool remembered that for 2 s, and meanwhile locked the pool itself, to take it in its turn. Others then met those locks, and did likewise.
