@@ -34,6 +34,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Streams
 
+- **Take [D700](bugs/d700-a-reader-skips-records.md) first.** It is a wrong answer, and needs a test and a fix.
 - **Bytes written miss their target of 1.5 times**, at [1.25 to 2.4](history-on-disk.md). No second tree was built. Padding rows under 512 bytes is the next thing to try.
 - Greedy consumers raise bystanders' p99 by 1.2 to 1.5 times, against 1.1. Cutting the routers' share for streams 2.5-fold didn't help, and cost consumers two thirds of their rate, so that cut should probably be undone. There is no marked test.
 - Comparisons of replicas skip the history's rows. The simulation has no salvage.

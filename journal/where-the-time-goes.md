@@ -152,3 +152,14 @@ CPU is within 1.3 times its limit, and the typical request within 2.5 times the 
 3. **A lost zone** refused 3.3% of bystanders, four fifths as `busy`. Survivors had 1.7 cores idle. It is not traced.
 4. **A restart under load takes 5 s, against 2.5 s for all routers at once when idle.** It is not traced.
 5. **The machines.** A bare round trip takes five times as long under load as idle, and carrying the packets takes 1.6 to 2.1 cores beside Heatsink's 1.9 to 2.9. No run at a lower rate was made, so we don't know at what rate every target would hold on them.
+
+## A tournament on one machine
+
+`bench tournament --preset quick --runs 1` ran on an idle machine, on `af5ca1a1` and `0de87c42` in turn, with seeds 71 to 73. No bystander was refused, and no answer was wrong. The old build missed one of the benchmark's own targets once.
+
+| bystanders' p99, ms | before | after |
+|---|---|---|
+| Reads in the calm | 2.66, 2.64, 2.40 | 2.01, 2.04, **2.57** |
+| Reads in the surge | 2.75, 2.58, 2.87 | 2.18, 2.24, 2.28 |
+| Writes in the calm | 4.48, 4.21, 3.97 | 3.22, **4.37**, 3.90 |
+| Writes in the surge | 4.63, 3.60, 4.55 | 3.44, 3.05, 3.61 |
