@@ -41,9 +41,9 @@ The design trimmed a row once a date that has surely passed was the retention be
 
 **So we went by the partition's monotonic clock alone, and that was wrong too.** The simulation found it in 6 of 8 seeds, as soon as some partitions' timestamps ran ahead. Such a partition's old rows have later timestamps than its neighbours' young ones. A reader that starts at the oldest record goes on from the last that is gone, and so passed over records that were a second old. Nothing was deleted early, and yet they couldn't be read.
 
-Now a row goes only when both clocks say so, or when the monotonic one has given the date a further day. So a partition whose dates lead its neighbours' by more than that can still hide their young records from a reader that starts at the oldest. Any reader that keeps up levels their clocks. The state lists up to twelve volumes, each with its first and last timestamp, the time of its last row and its bytes. That takes about 35 bytes each, so there are 8 for a retention and not 24, and rows may stay an eighth longer. An idle partition with rows logs one sweep for each, or a change of leaders would lose the time.
+For a while a row then went only when both clocks said so, or when the monotonic one had given the date a further day. That only made the fault rarer. [The readers were mended instead](bugs/d700-a-reader-skips-records.md), and the monotonic clock decides alone again. The state lists up to twelve volumes, each with its first timestamp, the time of its last row and its bytes. That takes about 35 bytes each, so there are 8 for a retention and not 24, and rows may stay a quarter longer. An idle partition with rows logs one sweep for each, or a change of leaders would lose the time.
 
-A run's last trimmed row leaves an empty value under its key, so a reader meets a mark exactly if a record after its position is gone. The design passed an emptied run's mark on to the current home. A reader that asks two partitions, with a merge and a trim between, could then miss it in both. Instead a mark stays until another of its shard is later, and has been there for a sixteenth of the retention. **A poll whose answers are further apart than that could still miss both**: 225 s at the shortest retention, which takes a leader that was paused, a merge, and a reader that is already too late.
+A run's last trimmed row leaves an empty value under its key, so a reader meets a mark exactly if a record after its position is gone. The design passed an emptied run's mark on to the current home. A reader that asks two partitions, with a merge and a trim between, could then miss it in both. Instead a mark stays until another of its shard is later, and a poll [checks that its answers lie on one side of that trim](bugs/d700-a-reader-skips-records.md).
 
 ## Room
 
@@ -72,7 +72,7 @@ It sees every row that any replica files or trims, and every answer of any node 
 
 Two first attempts were missed. A merge that kept the earlier clock went unseen while dates alone kept timestamps in order, which is why readers now push clocks ahead, and that is what found the fault in trimming. A split that doubled the count of bytes was missed too, and we took it that volumes expire before it has grown enough. A unit test has it.
 
-Of 160 further seeds, none broke these promises. Three failed the last check, that all rows go: two clocks had jumped hours ahead, and those rows wait for their dates by design. That check now leaves such tables out.
+Of 160 further seeds, none broke these promises. Three failed the last check, that all rows go: two clocks had jumped hours ahead, and those rows wait for their dates by design. Rows no longer wait for their dates, so that check has no exemption.
 
 The simulation has no salvage, and its disks don't really fill. Tests of the shard cover salvage, and one on real processes fills three small disks with a stream.
 

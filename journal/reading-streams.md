@@ -28,7 +28,7 @@ An *era* is a stretch in which the shards stay the same. Its ID is the version o
 A poll works in rounds, and is pure, so the simulation runs it ([`router/stream`](../internal/router/stream/poll.go)).
 
 - **When to tick.** Ticking only when nothing can be returned is cheaper, but then a consumer that polls each second gets a record one poll late. So a poll ticks whenever it holds a record back, at most once for each partition. Its goal is fixed after the first round, or a busy neighbour would call for ticks without end. A position from a client is never a goal.
-- **`TRIM_HORIZON`** starts at the latest trim mark of any partition. Starting at the earliest record would return a few that are about to go, and then fail as trimmed. The first version went on from each partition's own place when a mark turned up. A partition with an hour of rows below that mark would then never have got past it, within a poll's few rounds. Now the poll starts over from the mark.
+- **`TRIM_HORIZON`** starts at the latest trim mark of any partition. Starting at the earliest record would return a few that are about to go, and then fail as trimmed. The first version went on from each partition's own place when a mark turned up. A partition with an hour of rows below that mark would then never have got past it, within a poll's few rounds. Now the poll starts over from the mark, [or from before it](bugs/d700-a-reader-skips-records.md) if younger rows lie there.
 - **Iterators hold everything, and are signed** with the table's seed. So they need neither control nor a router's memory. They also have a checksum. Without it, damage to the table's name would be answered `ResourceNotFoundException`, which ends a shard silently.
 - **Event IDs** were first made from the item's hash. That would have told any reader where keys lie, which is secret. They use the row's home, which the sequence number shows anyway.
 

@@ -50,6 +50,7 @@ type filedRow struct {
 	value   []byte
 	firstUs uint64
 	logged  time.Duration
+	gone    time.Duration // when some replica first deleted it
 }
 
 func (h *historyWatch) era(table, era uint64) *watchedEra {
@@ -94,6 +95,13 @@ func (b historyBatch) DeleteLongSpan(span store.Span) {
 			b.h.w.counts["runs trimmed"]++
 			return false
 		})
+		b.Scan(span, false, func(key, _ []byte) bool {
+			table, era, at := b.h.parse(key)
+			if row := b.h.era(table, era).rows[at]; row != nil {
+				row.gone = cmp.Or(row.gone, b.h.w.now)
+			}
+			return true
+		})
 	}
 	b.Batch.DeleteLongSpan(span)
 }
@@ -137,7 +145,7 @@ func (h *historyWatch) filing(key, value []byte) {
 	must(row.UnmarshalVT(value))
 	all, err := records.Records(row)
 	must(err)
-	e.rows[at] = &filedRow{bytes.Clone(value), all[0].TimestampUs, h.logged[string(slices.Concat(row.Key, row.Patches, row.Item))]}
+	e.rows[at] = &filedRow{bytes.Clone(value), all[0].TimestampUs, h.logged[string(slices.Concat(row.Key, row.Patches, row.Item))], 0}
 	h.bytes += int64(len(key) + len(value))
 	w.counts["rows filed"]++
 	for homes, clock := range e.reported {

@@ -69,7 +69,7 @@ func (l laggards) start() {
 	t := l.w.control.tables[l.rng.IntN(len(l.w.control.tables))]
 	if described, _ := l.w.control.DescribeTable(t.name); t.active && described.GetStreams().Enabled() != nil {
 		era := described.Streams.Enabled().LastEra()
-		l.follow(t, polling.Iterator{Shard: polling.ShardOf(era, l.rng.Uint32N(era.Shards)), Oldest: true})
+		l.follow(t, polling.Iterator{Shard: polling.ShardOf(era, l.rng.Uint32N(era.Shards)), Oldest: true}, 0)
 	}
 }
 
@@ -84,7 +84,8 @@ func (l laggards) runAhead() {
 	}
 }
 
-func (l laggards) follow(t *table, it polling.Iterator) {
+// follow is told when the reader got its first page.
+func (l laggards) follow(t *table, it polling.Iterator, began time.Duration) {
 	w := l.w
 	l.poll(t, it, []int{2, 40, polling.MaxRecords}[l.rng.IntN(3)], func(page polling.Page, err error) {
 		switch {
@@ -92,7 +93,10 @@ func (l laggards) follow(t *table, it polling.Iterator) {
 			w.counts["readers that fell too far behind"]++
 			it = polling.Iterator{Shard: it.Shard, Oldest: true}
 		case err == nil:
-			l.check(t, it, page)
+			if it.Oldest {
+				began = w.now
+			}
+			l.check(t, it, page, began)
 			it = page.Next
 		}
 		pause := l.upTo(time.Second)
@@ -100,13 +104,14 @@ func (l laggards) follow(t *table, it polling.Iterator) {
 			pause = l.upTo(2 * shortRetention)
 		}
 		if w.now+pause < faultsEnd {
-			w.after(pause, func() { l.follow(t, it) })
+			w.after(pause, func() { l.follow(t, it, began) })
 		}
 	})
 }
 
 // check wants a page to pass over no row. One that asked for the oldest may pass over those that are old enough.
-func (l laggards) check(t *table, it polling.Iterator, page polling.Page) {
+// If that led to rows before others which were gone, the later pages may pass over those, and only those.
+func (l laggards) check(t *table, it polling.Iterator, page polling.Page, began time.Duration) {
 	h := l.w.histories
 	for _, at := range h.filedIn(t.id, it.Era, it.Hashes()) {
 		if !at.After(it.After) || at.After(page.Next.After) || slices.ContainsFunc(page.Records, func(r records.Record) bool { return r.Position == at }) {
@@ -114,27 +119,21 @@ func (l laggards) check(t *table, it polling.Iterator, page polling.Page) {
 		}
 		if it.Oldest {
 			h.checkAge(h.era(t.id, it.Era), at, "is not among the oldest")
-		} else {
+		} else if gone := h.era(t.id, it.Era).rows[at].gone; it.ForgivenUs == 0 || gone == 0 || gone > began {
 			l.w.breach(HistoryIsKept, "a reader of %s goes from %v to %v, without the row at %v", t.name, it.After, page.Next.After, at)
 		}
 	}
 }
 
-// checkEnding waits until every row has gone, but for those of tables that two wrong clocks have dated far ahead. It accepts nil.
+// checkEnding waits until every row has gone. It accepts nil.
 func (h *historyWatch) checkEnding() bool {
 	if h == nil || h.retention != shortRetention {
 		return true
 	}
-	ahead, soonUs := map[uint64]bool{}, uint64(1000*(h.w.wallMs()+shortRetention.Milliseconds()))
-	for of, e := range h.eras {
-		for at := range e.rows {
-			ahead[of.table] = ahead[of.table] || at.TimestampUs > soonUs
-		}
-	}
 	return h.w.await(Recovers, func() (why string) {
 		for _, m := range h.w.machines {
 			m.disk.Scan(store.Under(store.History.Key()), false, func(key, value []byte) bool {
-				if table, _, at := h.parse(key); len(value) > 0 && !ahead[table] {
+				if _, _, at := h.parse(key); len(value) > 0 {
 					why = fmt.Sprintf("%s still has the row at %v", m.address, at)
 				}
 				return why == ""

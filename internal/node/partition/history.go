@@ -148,5 +148,5 @@ func joinHistories(left, right *wire.PartitionState) {
 	h.Volumes = append(h.Volumes, theirs.Volumes...)
 	slices.SortStableFunc(h.Volumes, func(a, b *wire.HistoryVolume) int { return cmp.Compare(a.LatestMs, b.LatestMs) })
 	boundVolumes(h)
-	h.OldestEra, h.LatestUs, h.TrimmedMs = min(h.OldestEra, theirs.OldestEra), max(h.LatestUs, theirs.LatestUs), left.ClockMs
+	h.OldestEra, h.LatestUs, h.LastTrimUs = min(h.OldestEra, theirs.OldestEra), max(h.LatestUs, theirs.LatestUs), max(h.LastTrimUs, theirs.LastTrimUs)
 }

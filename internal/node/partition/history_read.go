@@ -27,6 +27,7 @@ type HistoryPage struct {
 func BeginHistoryPage(st *wire.PartitionState, hash uint64, asked *wire.HistoryRead) (p *HistoryPage, whole bool) {
 	p = &HistoryPage{asked: asked, table: st.Desc.Table, homes: keyspace.Range{First: hash, Last: min(asked.LastHash, st.Desc.Last)}}
 	p.result.LastHash, p.result.ClockUs, p.result.LaterEra = p.homes.Last, st.TimestampUs, eraOf(st) > asked.Era
+	p.result.PresentUs = st.TimestampUs
 	latest := history.Position{TimestampUs: st.History.GetLatestUs(), Home: p.homes.Last}
 	return p, asked.MaxRecords == 0 || st.History == nil || !latest.After(p.after())
 }
@@ -60,11 +61,11 @@ func (p *HistoryPage) readRun(disk store.Reader, r run) (work int) {
 			if mark := (history.Position{TimestampUs: lastUs, Home: r.home}); mark.After(history.Position{TimestampUs: result.TrimmedUs, Home: result.TrimmedHome}) {
 				result.TrimmedUs, result.TrimmedHome = lastUs, r.home
 			}
-			return false
+			return p.asked.ForgivenUs != 0
 		}
 		row := new(wire.HistoryRow)
 		invariant.Hold(row.UnmarshalVTUnsafe(bytes.Clone(value)) == nil, "a row of the history can be read")
-		if row.Home, row.TimestampUs = r.home, lastUs; firstOf(row) > result.ClockUs || result.TrimmedUs != 0 {
+		if row.Home, row.TimestampUs = r.home, lastUs; firstOf(row) > result.ClockUs || result.TrimmedUs != 0 && p.asked.ForgivenUs == 0 {
 			return false
 		}
 		if taken.fills(p.asked) { // only a further row shows that the page is cut short
@@ -105,8 +106,12 @@ func (p *HistoryPage) cut() {
 	result.Rows = slices.DeleteFunc(result.Rows, func(row *wire.HistoryRow) bool { return firstOf(row) > result.ClockUs })
 }
 
-// End returns the reply's body. It takes the state as it is after Read, since an era that is dropped meanwhile leaves no marks.
-func (p *HistoryPage) End(st *wire.PartitionState) []byte {
+// End returns the reply's body. It takes the state as it is after Read, which may have met a later trim. The time is the partition's clock.
+func (p *HistoryPage) End(st *wire.PartitionState, clockMs uint64) []byte {
+	p.result.LastTrimUs, p.result.OldUs = st.History.GetLastTrimUs(), oldThrough(st, clockMs)
+	if p.result.LastTrimUs <= p.asked.ForgivenUs {
+		p.result.TrimmedUs, p.result.TrimmedHome = 0, 0
+	}
 	if p.result.EraDropped = p.asked.Era < oldestEraOf(st); p.result.EraDropped || p.result.TrimmedUs != 0 {
 		p.result.Rows = nil
 	}

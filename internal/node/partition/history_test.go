@@ -41,7 +41,7 @@ func (c *consumer) poll(limit uint32, between func()) (records []history.Record,
 			page.Read(p.disk)
 		}
 		var result wire.HistoryResult
-		must(0, result.UnmarshalVT(page.End(p.state)))
+		must(0, result.UnmarshalVT(page.End(p.state, c.t.clockMs())))
 		if mark := (history.Position{TimestampUs: result.TrimmedUs, Home: result.TrimmedHome}); mark.After(trimmed) {
 			trimmed = mark
 		}
@@ -240,7 +240,7 @@ func TestAnEraThatNobodyReadsGoesAtOnce(t *testing.T) {
 	}
 	page, _ := BeginHistoryPage(tb.parts[0].state, 0, &wire.HistoryRead{Era: 1, MaxRecords: 1})
 	var result wire.HistoryResult
-	if must(0, result.UnmarshalVT(page.End(tb.parts[0].state))); !result.EraDropped {
+	if must(0, result.UnmarshalVT(page.End(tb.parts[0].state, tb.clockMs()))); !result.EraDropped {
 		t.Errorf("a read of it gets %v", &result)
 	}
 }

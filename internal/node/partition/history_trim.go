@@ -14,23 +14,37 @@ import (
 // wall clocks were. The state lists a few volumes, each with the time by which its rows were filed. Once that is the retention ago, a
 // sweep deletes from each run what is earlier than all the other volumes.
 //
-// It also waits until the rows' timestamps are that old, by a date that has surely passed. Readers go on from the last record that is
-// gone. If this partition's timestamps had been ahead of its shard's others, they would pass over records that are still young.
+// It waits one volume's span more. The shard's other partitions then know that their rows of the same date are past the retention too,
+// so a reader can begin after the last record that is gone.
 //
 // The last row that a run loses leaves a mark: an empty value under its key. So a reader that begins before a
-// record which is gone meets a mark, and no other reader does.
+// record which is gone meets a mark, and no other reader does. Each change of the marks takes a timestamp, so that a reader can tell
+// whether two partitions' answers lie on the same side of it.
 const (
-	// Rows outlast their retention by up to one part in so many. The state is stored after every batch of entries, so it must stay small.
+	// Rows outlast their retention by up to two parts in so many. The state is stored after every batch of entries, so it must stay small.
 	volumesInRetention = 8
 	maxVolumes         = volumesInRetention + 4
-
-	// MaxDateLeadMs is how far wild clocks put a command's date beyond one that has surely passed. No row waits longer for its timestamp to age.
-	MaxDateLeadMs = 24 * 60 * 60 * 1000
 )
 
 func retentionMs(st *wire.PartitionState) uint64 {
 	const unknown = 7 * 24 * 60 * 60 // an old catalog's settings may have none. This is the longest that an owner can choose
 	return 1000 * uint64(cmp.Or(st.Settings.GetHistory().GetKeepS(), unknown))
+}
+
+// lifeMs is how long a volume stays after its last row.
+func lifeMs(st *wire.PartitionState) uint64 {
+	return retentionMs(st) + retentionMs(st)/volumesInRetention
+}
+
+// oldThrough returns a timestamp up to which every row is past the retention.
+func oldThrough(st *wire.PartitionState, clockMs uint64) uint64 {
+	us := st.TimestampUs
+	for _, v := range st.History.GetVolumes() {
+		if v.LatestMs+retentionMs(st) >= clockMs {
+			us = min(us, v.FirstUs-1)
+		}
+	}
+	return us
 }
 
 // volumeOfRow returns the volume for a row that is filed now.
@@ -41,7 +55,7 @@ func volumeOfRow(st *wire.PartitionState, firstUs uint64) *wire.HistoryVolume {
 		h.Volumes = append(h.Volumes, &wire.HistoryVolume{FirstUs: firstUs})
 	}
 	open := h.Volumes[len(h.Volumes)-1]
-	open.LatestMs, open.LastUs = st.ClockMs, st.TimestampUs
+	open.LatestMs = st.ClockMs
 	return open
 }
 
@@ -56,7 +70,7 @@ func boundVolumes(h *wire.HistoryState) {
 			}
 		}
 		older, newer := h.Volumes[at], h.Volumes[at+1]
-		newer.FirstUs, newer.LastUs, newer.Bytes = min(older.FirstUs, newer.FirstUs), max(older.LastUs, newer.LastUs), older.Bytes+newer.Bytes
+		newer.FirstUs, newer.Bytes = min(older.FirstUs, newer.FirstUs), older.Bytes+newer.Bytes
 		if newer.Era = max(cmp.Or(older.Era, h.Era), cmp.Or(newer.Era, h.Era)); newer.Era == h.Era {
 			newer.Era = 0
 		}
@@ -69,8 +83,8 @@ func oldestEraOf(st *wire.PartitionState) uint64 {
 	return max(st.History.GetOldestEra(), min(st.Settings.GetHistory().GetOldestEra(), eraOf(st)))
 }
 
-// untilTrim returns how long it is until some rows may go, if there are any. Its times are those of NextStep.
-func untilTrim(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64, ok bool) {
+// untilTrim returns how long it is until some rows may go, if there are any.
+func untilTrim(st *wire.PartitionState, clockMs uint64) (ms int64, ok bool) {
 	h, keepMs := st.History, retentionMs(st)
 	if h != nil && oldestEraOf(st) > h.OldestEra {
 		return 0, true
@@ -78,21 +92,19 @@ func untilTrim(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64,
 	// Time that no entry records is lost with the leader. So an idle partition logs a sweep for each volume's worth.
 	ms = int64(st.ClockMs + keepMs/volumesInRetention - clockMs)
 	for _, v := range h.GetVolumes() {
-		byClock, byDate := int64(v.LatestMs+keepMs+1-clockMs), int64(v.LastUs/1000+keepMs+1)-wallMs
-		ms = min(ms, max(byClock, min(byDate, byClock+MaxDateLeadMs)))
+		ms = min(ms, int64(v.LatestMs+lifeMs(st)+1-clockMs))
 	}
 	return ms, len(h.GetVolumes()) > 0
 }
 
 func trims(step *wire.TrimStep, h *wire.HistoryState, v *wire.HistoryVolume) bool {
-	return v.LatestMs < step.BeforeMs && v.LastUs < step.BeforeUs || v.LatestMs+MaxDateLeadMs < step.BeforeMs || cmp.Or(v.Era, h.Era) < step.OldestEra
+	return v.LatestMs < step.BeforeMs || cmp.Or(v.Era, h.Era) < step.OldestEra
 }
 
 // planTrim reads two keys of each run.
-func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64, wallMs int64) *wire.TrimStep {
+func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64) *wire.TrimStep {
 	h, throughUs := st.History, st.TimestampUs
-	ago := func(ms uint64) uint64 { return ms - min(ms, retentionMs(st)) }
-	step := &wire.TrimStep{BeforeMs: ago(clockMs), BeforeUs: 1000 * ago(uint64(wallMs)), OldestEra: oldestEraOf(st)}
+	step := &wire.TrimStep{BeforeMs: clockMs - min(clockMs, lifeMs(st)), OldestEra: oldestEraOf(st)}
 	due := step.OldestEra > h.OldestEra
 	for _, v := range h.Volumes {
 		if trims(step, h, v) {
@@ -120,10 +132,7 @@ func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64, wallMs
 			return false
 		})
 	}
-	// A reader asks a shard's partitions at different moments. It must not miss both a mark that has gone and the one that stands for it.
-	if clockMs >= h.TrimmedMs+retentionMs(st)/volumesInRetention/2 {
-		step.Runs = append(step.Runs, needlessMarks(marks, int(h.Shards))...)
-	}
+	step.Runs = append(step.Runs, needlessMarks(marks, int(h.Shards))...)
 	return step
 }
 
@@ -160,5 +169,8 @@ func applyTrim(w store.Writer, st *wire.PartitionState, step *wire.TrimStep) {
 	}
 	h := st.History
 	h.Volumes = slices.DeleteFunc(h.Volumes, func(v *wire.HistoryVolume) bool { return trims(step, h, v) })
-	h.OldestEra, h.TrimmedMs = step.OldestEra, st.ClockMs
+	if h.OldestEra = step.OldestEra; len(step.Runs) > 0 {
+		st.TimestampUs++
+		h.LastTrimUs = st.TimestampUs
+	}
 }

@@ -49,7 +49,7 @@ func NextStep(st *wire.PartitionState, calendar *Calendar, clockMs uint64, wallM
 // Forget returns a step that only lets old request IDs and history go, or nil if none are old enough. It adds next to nothing to a disk.
 func Forget(st *wire.PartitionState, clockMs uint64, wallMs int64) *Step {
 	due := func(v *wire.Dedup_Volume) bool { return v.KeepUntilMs != 0 && clockMs >= v.KeepUntilMs }
-	if wait, ok := untilTrim(st, clockMs, wallMs); (!ok || wait > 0) && !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
+	if wait, ok := untilTrim(st, clockMs); (!ok || wait > 0) && !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
 		return nil
 	}
 	state := st.CloneVT()
@@ -73,7 +73,7 @@ func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 			ms = min(ms, int64(volume.LatestMs+denialLifeMs-clockMs))
 		}
 	}
-	if wait, ok := untilTrim(st, clockMs, wallMs); ok {
+	if wait, ok := untilTrim(st, clockMs); ok {
 		ms = min(ms, wait)
 	}
 	if st.Census != nil {
@@ -114,8 +114,8 @@ func (s *Step) Read(disk store.Reader) {
 	if s.pass != nil {
 		s.pass.read(disk, st, s.layout)
 	}
-	if wait, ok := untilTrim(st, s.clockMs, s.wallMs); ok && wait <= 0 {
-		s.trim = planTrim(disk, st, s.clockMs, s.wallMs)
+	if wait, ok := untilTrim(st, s.clockMs); ok && wait <= 0 {
+		s.trim = planTrim(disk, st, s.clockMs)
 	}
 }
 

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// The date that has surely passed stands still while every machine is off. Clocks that are further ahead of it than this are taken for wild.
-	longestOutage = 180 * 24 * time.Hour
+	// The date that has surely passed stands still while every machine is off. Clocks that are further ahead of it than this are taken for wild,
+	// and a date then leads it by only so much.
+	longestOutage, wildLead = 180 * 24 * time.Hour, 24 * time.Hour
 	// A timestamp must fit the 16 digits of a sequence number, and have room to count on.
 	latestDateUs, latestTimestampUs = 9e15, 9.9e15
 	// tickGap bounds what readers can make a partition log. A record that waits for a tick must still be read within a tenth of a second.
@@ -38,7 +39,7 @@ func date(g *group, commands ...*wire.Command) {
 func dateOf(h *host, desc *wire.Descriptor) uint64 {
 	ms, passed := h.wallClock(desc), h.passedDate(desc)
 	if passed != 0 && ms > passed+longestOutage.Milliseconds() {
-		ms = passed + partition.MaxDateLeadMs
+		ms = passed + wildLead.Milliseconds()
 	}
 	return uint64(max(1, min(max(ms, passed), latestDateUs/1000)*1000))
 }

@@ -53,7 +53,7 @@ func readHistory(s *server, g *group, c *call) {
 	page, whole := partition.BeginHistoryPage(st, c.req.Hash, asked)
 	switch {
 	case whole:
-		s.answer(c, result{st.Desc.Id, partition.Outcome{Body: page.End(st)}})
+		answerHistory(s, g, c, page)
 	case s.historyReads.begin(c.req.Table):
 		j := &historyJob{s: s, call: c, holding: holdingOf(g), page: page}
 		j.Job = Job{Terms{Flow: queue.Flow{ID: c.req.Table, Hot: true}, Deadline: c.giveUp(), Long: true, Background: 1}, j}
@@ -62,6 +62,15 @@ func readHistory(s *server, g *group, c *call) {
 	default:
 		s.turnAway(c)
 	}
+}
+
+func answerHistory(s *server, g *group, c *call, page *partition.HistoryPage) {
+	st := g.replica.State()
+	clockMs := st.ClockMs
+	if g.lead != nil {
+		clockMs = g.replica.AsLeader().Clock(s.now)
+	}
+	s.answer(c, result{g.name.Partition, partition.Outcome{Body: page.End(st, clockMs)}})
 }
 
 // A historyJob reads one page.
@@ -82,7 +91,7 @@ func (j *historyJob) run(disk store.Reader, _ int) bool {
 
 func (j *historyJob) finish() {
 	if j.s.historyReads.end(j.call.req.Table); j.done && j.lasts() {
-		j.s.answer(j.call, result{j.g.name.Partition, partition.Outcome{Body: j.page.End(j.g.replica.State())}})
+		answerHistory(j.s, j.g, j.call, j.page)
 	} else {
 		j.s.route(j.call)
 	}

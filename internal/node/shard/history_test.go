@@ -167,14 +167,10 @@ func TestTimestampsAndRetentionOutlastClocksThatJump(t *testing.T) {
 		st.run(15 * time.Second)
 	}
 	result, records := st.filed(0)
-	if len(records) != 3 || !records[1].After(records[0].Position) || result.ClockUs > 1000*uint64(st.now.Milliseconds()+partition.MaxDateLeadMs) {
+	if len(records) != 3 || !records[1].After(records[0].Position) || result.ClockUs > 1000*uint64(st.now.Milliseconds()+wildLead.Milliseconds()) {
 		t.Fatalf("the history is %v", result)
 	}
 	st.run(2 * time.Minute)
-	if result, _ = st.filed(0); len(result.Rows) != 3 {
-		t.Fatalf("while its timestamps are still ahead of other partitions', it is %v", result)
-	}
-	st.run(24 * time.Hour)
 	if result, _ = st.filed(0); result.TrimmedUs != records[2].TimestampUs {
 		t.Errorf("after its retention it is %v", result)
 	}

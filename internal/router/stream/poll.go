@@ -39,15 +39,17 @@ func (r Refused) Error() string { return "a partition can't be read: " + r.Refus
 // of the clocks are all that there will ever be, and their order is final. An idle partition's clock stands still, and
 // would hold the others' records back. It is then asked to tick.
 //
-// Answers may come from any moment, and from deposed leaders. All that matters is that each hash is answered for once.
+// Answers may come from any moment, and from deposed leaders. For the rows, all that matters is that each hash is answered for once.
+// What is gone takes more (trims.go).
 type Poll struct {
 	from  Iterator
 	limit int // of records; zero for a poll that Latest has made
 
 	pieces  []*piece         // they cover the shard
 	records []history.Record // in order between rounds
-	floor   history.Position // from's, or the last record that is gone
-	rose    bool             // the floor has risen in this round
+	floor   history.Position // from's, or where the oldest records begin
+	trims   trims            // what the answers since the last start have said
+	leastUs uint64           // what every clock is raised to before it is read
 	full    history.Position // the last that the page has room for, or never
 	goalUs  uint64           // what lagging clocks are raised to; zero until every piece has been read
 	fills   int
@@ -77,7 +79,7 @@ var never = Through(math.MaxUint64)
 // NewPoll returns a poll for at most so many records.
 // The starts are where the shard's partitions are thought to begin, from its own first hash on.
 func NewPoll(from Iterator, limit int, starts []uint64) *Poll {
-	p := &Poll{from: from, limit: limit, floor: from.After, full: never}
+	p := &Poll{from: from, limit: limit, floor: from.After, trims: noTrims, full: never}
 	for _, hashes := range from.Hashes().Cut(starts[1:]) {
 		p.pieces = append(p.pieces, &piece{hashes: hashes, through: from.After})
 	}
@@ -99,9 +101,7 @@ type Read struct {
 
 // Reads returns the next round's.
 func (p *Poll) Reads() (reads []Read) {
-	if p.rose {
-		p.restart()
-	}
+	p.followTrims()
 	p.sort()
 	wanted := p.wanted()
 	wanted = wanted[:min(len(wanted), readsAtOnce)]
@@ -114,7 +114,7 @@ func (p *Poll) Reads() (reads []Read) {
 	}
 	for _, piece := range wanted {
 		after := later(piece.through, p.floor)
-		read := &wire.HistoryRead{Era: p.from.Era, LastHash: piece.hashes.Last, AfterUs: after.TimestampUs, AfterHome: after.Home}
+		read := &wire.HistoryRead{Era: p.from.Era, LastHash: piece.hashes.Last, AfterUs: after.TimestampUs, AfterHome: after.Home, TickToUs: p.leastUs, ForgivenUs: p.from.ForgivenUs}
 		if p.limit > 0 {
 			read.MaxRecords, read.MaxBytes = share(records, sharers, spareRecords), min(share(bytes, sharers, spareBytes), readBytes)
 		}
@@ -125,14 +125,6 @@ func (p *Poll) Reads() (reads []Read) {
 		reads = append(reads, Read{&wire.Request{Kind: wire.Request_HISTORY, Hash: piece.hashes.First, Body: body, Strong: p.limit == 0 && piece.state == unread}, piece})
 	}
 	return reads
-}
-
-// restart reads every piece again, from the floor. Partitions trim at different moments, and what one still has from before that is about to go.
-func (p *Poll) restart() {
-	p.records, p.full, p.goalUs, p.rose = nil, never, 0, false
-	for _, each := range p.pieces {
-		*each = piece{hashes: each.hashes, through: p.from.After}
-	}
 }
 
 func share(room, among, spare int) uint32 { return uint32(max(1, min(room, 3*room/(2*among)+spare))) }
@@ -159,11 +151,8 @@ func (p *Poll) wanted() []*piece {
 
 // goal never comes from the iterator, whose position a client can choose.
 func (p *Poll) goal() (us uint64) {
-	if p.floor != p.from.After {
-		us = p.floor.TimestampUs
-	}
 	if n := len(p.records); n > 0 {
-		us = max(us, p.records[n-1].TimestampUs)
+		us = p.records[n-1].TimestampUs
 	}
 	for _, piece := range p.pieces {
 		if p.limit == 0 {
@@ -193,11 +182,11 @@ func (p *Poll) take(asked *piece, reply *wire.Reply) error {
 		rest.hashes.First, asked.hashes.Last = result.LastHash+1, result.LastHash
 		p.pieces = append(p.pieces, &rest)
 	}
-	if gone := (history.Position{TimestampUs: result.TrimmedUs, Home: result.TrimmedHome}); result.EraDropped || gone.TimestampUs != 0 {
+	if p.trims.hear(result); result.EraDropped || result.TrimmedUs != 0 {
 		if result.EraDropped || !p.from.Oldest {
 			return ErrTrimmed
 		}
-		p.floor, p.rose = later(p.floor, gone), true
+		asked.state = cutShort // it has been heard, and the poll will start again
 		return nil
 	}
 	state, through := caughtUp, later(asked.through, Through(result.ClockUs))
@@ -288,7 +277,6 @@ func (p *Poll) Page() (Page, error) {
 		return Page{}, p.err
 	case p.limit == 0:
 		page.Next.After = Through(p.goalUs)
-	case p.floor.After(least): // it is still to begin with the oldest
 	default:
 		page.Next.After, page.Next.Oldest, page.Ended = least, false, least == never
 		page.CaughtUp = least != p.full && !slices.ContainsFunc(p.pieces, func(piece *piece) bool { return piece.state == cutShort })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -21,19 +22,23 @@ type model struct {
 	rows   []*wire.HistoryRow
 	marks  map[uint64]uint64 // by home: the last timestamp that was trimmed
 	all    []history.Position
+	now    int // in stirs
+	filed  map[history.Position]int
+	gone   map[history.Position]int
 
 	trims, closes, fails bool
+	skews                bool
 	reads, ticks         int
 }
 
 type part struct {
 	keyspace.Range
-	clock uint64
-	left  bool // the era
+	clock, lastTrim uint64
+	left            bool // the era
 }
 
 func newModel(seed uint64, shard Shard) *model {
-	m := &model{Rand: rand.New(rand.NewPCG(seed, 0)), hashes: shard.Hashes(), marks: map[uint64]uint64{}}
+	m := &model{Rand: rand.New(rand.NewPCG(seed, 0)), hashes: shard.Hashes(), marks: map[uint64]uint64{}, filed: map[history.Position]int{}, gone: map[history.Position]int{}}
 	partitions := []int{1, 3, 8}[seed%3]
 	if seed%100 == 7 {
 		partitions = 2 * readsAtOnce
@@ -55,12 +60,14 @@ func (m *model) write(p *part, records int) {
 		next := binary.AppendUvarint(nil, p.clock)
 		row.Patches, row.Item = history.AppendPatch(row.Patches, row.Item, next), next
 		m.all = append(m.all, history.Position{TimestampUs: p.clock, Home: p.First})
+		m.filed[m.all[len(m.all)-1]] = m.now
 	}
 	row.TimestampUs = p.clock
 	m.rows = append(m.rows, row)
 }
 
 func (m *model) stir() {
+	m.now++
 	i := m.IntN(len(m.parts))
 	switch p, n := m.parts[i], m.IntN(200); {
 	case n < 60:
@@ -70,24 +77,58 @@ func (m *model) stir() {
 		rest.First = p.First + 1 + m.Uint64N(p.Last-p.First)
 		p.Last, m.parts = rest.First-1, slices.Insert(m.parts, i+1, &rest)
 	case n < 68 && i+1 < len(m.parts):
-		next := m.parts[i+1]
-		p.Last, p.clock, p.left = next.Last, max(p.clock, next.clock), p.left || next.left
-		m.parts = slices.Delete(m.parts, i+1, i+2)
+		m.merge(i)
 	case n < 70 && m.trims:
-		m.trim(p, p.clock/2)
+		m.trim(p, min(p.clock/2, m.oldThrough(p)))
+	case n < 74 && m.skews:
+		p.clock *= 4 - min(3, p.clock>>40)
 	case n < 90 && m.closes:
 		p.left = true
 	}
 }
 
+func (m *model) merge(i int) {
+	p, next := m.parts[i], m.parts[i+1]
+	p.Last, p.clock, p.lastTrim, p.left = next.Last, max(p.clock, next.clock), max(p.lastTrim, next.lastTrim), p.left || next.left
+	m.parts = slices.Delete(m.parts, i+1, i+2)
+}
+
+func (m *model) young(at history.Position) bool {
+	const retention = 40
+	return m.now-m.filed[at] < retention
+}
+
+func (m *model) oldThrough(p *part) uint64 {
+	us := p.clock
+	for _, at := range m.all {
+		if p.Contains(at.Home) && m.young(at) {
+			us = min(us, at.TimestampUs-1)
+		}
+	}
+	return us
+}
+
+// trim keeps only the partition's latest mark.
 func (m *model) trim(p *part, throughUs uint64) {
+	p.clock++
+	p.lastTrim = p.clock
 	m.rows = slices.DeleteFunc(m.rows, func(row *wire.HistoryRow) bool {
 		gone := p.Contains(row.Home) && row.TimestampUs <= throughUs
 		if gone {
 			m.marks[row.Home] = max(m.marks[row.Home], row.TimestampUs)
+			for i := range uint64(row.Records) {
+				m.gone[history.Position{TimestampUs: row.TimestampUs - i, Home: row.Home}] = m.now
+			}
 		}
 		return gone
 	})
+	var latest history.Position
+	for home, us := range m.marks {
+		if p.Contains(home) {
+			latest = later(latest, history.Position{TimestampUs: us, Home: home})
+		}
+	}
+	maps.DeleteFunc(m.marks, func(home, _ uint64) bool { return p.Contains(home) && home != latest.Home })
 }
 
 func compare(a, b history.Position) int {
@@ -111,9 +152,12 @@ func (m *model) answer(req *wire.Request) *wire.Reply {
 		p.clock, m.ticks = read.TickToUs, m.ticks+1
 	}
 	homes, after := keyspace.Range{First: req.Hash, Last: min(read.LastHash, p.Last)}, history.Position{TimestampUs: read.AfterUs, Home: read.AfterHome}
-	result, gone := &wire.HistoryResult{LastHash: homes.Last, ClockUs: p.clock, LaterEra: p.left}, after
+	result, gone := &wire.HistoryResult{LastHash: homes.Last, ClockUs: p.clock, LaterEra: p.left, PresentUs: p.clock, LastTrimUs: p.lastTrim}, after
+	if m.trims {
+		result.OldUs = m.oldThrough(p)
+	}
 	for home, us := range m.marks {
-		if homes.Contains(home) {
+		if homes.Contains(home) && p.lastTrim > read.ForgivenUs {
 			gone = later(gone, history.Position{TimestampUs: us, Home: home})
 		}
 	}
@@ -231,39 +275,64 @@ func TestLatestLeadsToExactlyTheLaterRecords(t *testing.T) {
 }
 
 func TestNoRecordIsSkippedUnlessThatIsSaid(t *testing.T) {
-	trimmed := 0
-	for seed := range uint64(300) {
+	trimmed, forgiven := 0, 0
+	for seed := range uint64(600) {
 		m := newModel(seed, second)
-		m.trims = true
-		it := Iterator{Shard: second, Oldest: true}
+		m.trims, m.skews = true, seed >= 300
+		it, began := Iterator{Shard: second, Oldest: true}, 0
 		for range 20 {
 			for range 30 {
 				m.stir()
 			}
 			page, err := m.run(NewPoll(it, 3, m.starts()), m.stir)
+			if it.Oldest {
+				began = m.now
+			}
 			slices.SortFunc(m.all, compare)
-			after := m.all[max(0, slices.IndexFunc(m.all, func(p history.Position) bool { return p.After(it.After) })):]
+			after := slices.DeleteFunc(slices.Clone(m.all), func(p history.Position) bool { return !p.After(it.After) })
 			switch {
 			case err == ErrTrimmed:
-				if trimmed++; it.Oldest || !slices.ContainsFunc(after, func(p history.Position) bool { return p.TimestampUs <= m.marks[p.Home] }) {
+				if trimmed++; it.Oldest || !slices.ContainsFunc(after, func(p history.Position) bool { return m.gone[p] != 0 }) {
 					t.Fatalf("seed %d: nothing after %v is gone", seed, it.After)
 				}
 				page.Next = Iterator{Shard: second, Oldest: true}
-			case err != nil || it.Oldest && page.Next.Oldest:
+			case err != nil || page.Next.Oldest:
 				t.Fatalf("seed %d: no progress: %v", seed, err)
-			case len(page.Records) > 0:
-				if it.Oldest {
-					after = after[slices.Index(after, page.Records[0].Position):]
+			default:
+				want := slices.DeleteFunc(after, func(p history.Position) bool {
+					given := slices.Contains(positions(page.Records), p)
+					beforeTheFirst := it.Oldest && !m.young(p) && (len(page.Records) == 0 || page.Records[0].After(p))
+					knownToBeGone := page.Next.ForgivenUs != 0 && m.gone[p] != 0 && m.gone[p] <= began
+					return p.After(page.Next.After) || !given && (beforeTheFirst || knownToBeGone)
+				})
+				if !slices.Equal(positions(page.Records), want) {
+					t.Fatalf("seed %d: after %v come %v, and not %v", seed, it.After, positions(page.Records), want)
 				}
-				if !slices.Equal(positions(page.Records), after[:len(page.Records)]) {
-					t.Fatalf("seed %d: after %v come %v", seed, it.After, positions(page.Records))
-				}
+				forgiven += int(min(1, page.Next.ForgivenUs))
 			}
 			it = page.Next
 		}
 	}
-	if trimmed == 0 {
-		t.Error("no consumer fell behind")
+	if trimmed == 0 || forgiven == 0 {
+		t.Errorf("%d consumers fell behind, and %d began before records that were gone", trimmed, forgiven)
+	}
+}
+
+func TestAMarkIsNotMissedOnBothSidesOfAMerge(t *testing.T) {
+	m := newModel(1, second)
+	m.write(m.parts[0], 1)
+	m.parts[1].clock = 100
+	m.write(m.parts[1], 1)
+	p := NewPoll(Iterator{Shard: second}, MaxRecords, []uint64{m.parts[0].First, m.parts[1].First, m.parts[2].First})
+	reads := p.Reads()
+	for _, read := range reads[1:] {
+		p.Take(read, m.answer(read.Request))
+	}
+	m.merge(0)
+	m.trim(m.parts[0], m.parts[0].clock)
+	p.Take(reads[0], m.answer(reads[0].Request))
+	if page, err := m.run(p, func() {}); err != ErrTrimmed {
+		t.Errorf("the page has %v of %v: %v", positions(page.Records), m.all, err)
 	}
 }
 

@@ -156,11 +156,11 @@ type HistoryState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // in which rows are filed now
 	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	OldestEra     uint64                 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`  // no row or mark is of an earlier one
-	LatestUs      uint64                 `protobuf:"varint,4,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`     // no row or mark is later
-	Volumes       []*HistoryVolume       `protobuf:"bytes,5,rep,name=volumes,proto3" json:"volumes,omitempty"`                        // in the order of their latest_ms
-	Images        Images                 `protobuf:"varint,7,opt,name=images,proto3,enum=heatsink.v1.Images" json:"images,omitempty"` // of its era
-	TrimmedMs     uint64                 `protobuf:"varint,6,opt,name=trimmed_ms,json=trimmedMs,proto3" json:"trimmed_ms,omitempty"`  // by the partition's clock: no mark has been made since
+	OldestEra     uint64                 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`      // no row or mark is of an earlier one
+	LatestUs      uint64                 `protobuf:"varint,4,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`         // no row or mark is later
+	Volumes       []*HistoryVolume       `protobuf:"bytes,5,rep,name=volumes,proto3" json:"volumes,omitempty"`                            // in the order of their latest_ms
+	Images        Images                 `protobuf:"varint,7,opt,name=images,proto3,enum=heatsink.v1.Images" json:"images,omitempty"`     // of its era
+	LastTrimUs    uint64                 `protobuf:"varint,6,opt,name=last_trim_us,json=lastTrimUs,proto3" json:"last_trim_us,omitempty"` // the timestamp that the last change of its marks took
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,9 +237,9 @@ func (x *HistoryState) GetImages() Images {
 	return Images_BOTH_IMAGES
 }
 
-func (x *HistoryState) GetTrimmedMs() uint64 {
+func (x *HistoryState) GetLastTrimUs() uint64 {
 	if x != nil {
-		return x.TrimmedMs
+		return x.LastTrimUs
 	}
 	return 0
 }
@@ -248,7 +248,6 @@ func (x *HistoryState) GetTrimmedMs() uint64 {
 type HistoryVolume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstUs       uint64                 `protobuf:"varint,1,opt,name=first_us,json=firstUs,proto3" json:"first_us,omitempty"`    // none of them is earlier
-	LastUs        uint64                 `protobuf:"varint,5,opt,name=last_us,json=lastUs,proto3" json:"last_us,omitempty"`       // or later
 	LatestMs      uint64                 `protobuf:"varint,2,opt,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"` // by the partition's clock: none was filed later
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                       // an estimate, after a split
 	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`                           // none is of a later one; zero for the present one
@@ -289,13 +288,6 @@ func (*HistoryVolume) Descriptor() ([]byte, []int) {
 func (x *HistoryVolume) GetFirstUs() uint64 {
 	if x != nil {
 		return x.FirstUs
-	}
-	return 0
-}
-
-func (x *HistoryVolume) GetLastUs() uint64 {
-	if x != nil {
-		return x.LastUs
 	}
 	return 0
 }
@@ -443,6 +435,7 @@ type HistoryRead struct {
 	MaxRecords    uint32 `protobuf:"varint,5,opt,name=max_records,json=maxRecords,proto3" json:"max_records,omitempty"` // about; zero asks only for the clock
 	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`       // about; zero for as many as a node gives
 	TickToUs      uint64 `protobuf:"varint,7,opt,name=tick_to_us,json=tickToUs,proto3" json:"tick_to_us,omitempty"`     // the leader first raises its clock to this. It must be a clock that some partition has reported
+	ForgivenUs    uint64 `protobuf:"varint,8,opt,name=forgiven_us,json=forgivenUs,proto3" json:"forgiven_us,omitempty"` // the reader knows of what was trimmed until this timestamp, and wants the rows that are left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +519,13 @@ func (x *HistoryRead) GetTickToUs() uint64 {
 	return 0
 }
 
+func (x *HistoryRead) GetForgivenUs() uint64 {
+	if x != nil {
+		return x.ForgivenUs
+	}
+	return 0
+}
+
 // A HistoryResult is the body of its reply.
 type HistoryResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -539,7 +539,10 @@ type HistoryResult struct {
 	// If not zero, records after the position are gone, and this is the last of them. There are then no rows.
 	TrimmedUs     uint64 `protobuf:"varint,6,opt,name=trimmed_us,json=trimmedUs,proto3" json:"trimmed_us,omitempty"`
 	TrimmedHome   uint64 `protobuf:"fixed64,7,opt,name=trimmed_home,json=trimmedHome,proto3" json:"trimmed_home,omitempty"`
-	EraDropped    bool   `protobuf:"varint,8,opt,name=era_dropped,json=eraDropped,proto3" json:"era_dropped,omitempty"` // it is before HistorySettings.oldest_era, so any of its rows may be gone. There are no rows
+	EraDropped    bool   `protobuf:"varint,8,opt,name=era_dropped,json=eraDropped,proto3" json:"era_dropped,omitempty"`    // it is before HistorySettings.oldest_era, so any of its rows may be gone. There are no rows
+	PresentUs     uint64 `protobuf:"varint,9,opt,name=present_us,json=presentUs,proto3" json:"present_us,omitempty"`       // the partition's clock, also if the rows are cut short. The answer knows of every trim up to it
+	LastTrimUs    uint64 `protobuf:"varint,10,opt,name=last_trim_us,json=lastTrimUs,proto3" json:"last_trim_us,omitempty"` // HistoryState's
+	OldUs         uint64 `protobuf:"varint,11,opt,name=old_us,json=oldUs,proto3" json:"old_us,omitempty"`                  // every row up to this timestamp is past the retention
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,14 +633,33 @@ func (x *HistoryResult) GetEraDropped() bool {
 	return false
 }
 
+func (x *HistoryResult) GetPresentUs() uint64 {
+	if x != nil {
+		return x.PresentUs
+	}
+	return 0
+}
+
+func (x *HistoryResult) GetLastTrimUs() uint64 {
+	if x != nil {
+		return x.LastTrimUs
+	}
+	return 0
+}
+
+func (x *HistoryResult) GetOldUs() uint64 {
+	if x != nil {
+		return x.OldUs
+	}
+	return 0
+}
+
 // A TrimStep deletes old rows. It is a part of a SweepCommand.
 type TrimStep struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Runs  []*TrimStep_Run        `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
-	// The time and the date that were the retention ago, which tell the volumes that are gone.
-	BeforeMs      uint64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
-	BeforeUs      uint64 `protobuf:"varint,4,opt,name=before_us,json=beforeUs,proto3" json:"before_us,omitempty"`
-	OldestEra     uint64 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // so are those of earlier eras
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*TrimStep_Run        `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	BeforeMs      uint64                 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`    // the volumes from before this time are gone
+	OldestEra     uint64                 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // so are those of earlier eras
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,13 +704,6 @@ func (x *TrimStep) GetRuns() []*TrimStep_Run {
 func (x *TrimStep) GetBeforeMs() uint64 {
 	if x != nil {
 		return x.BeforeMs
-	}
-	return 0
-}
-
-func (x *TrimStep) GetBeforeUs() uint64 {
-	if x != nil {
-		return x.BeforeUs
 	}
 	return 0
 }
@@ -780,7 +795,7 @@ const file_history_proto_rawDesc = "" +
 	"\x06keep_s\x18\x03 \x01(\rR\x05keepS\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x04 \x01(\x04R\toldestEra\x12+\n" +
-	"\x06images\x18\x05 \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\"\xf6\x01\n" +
+	"\x06images\x18\x05 \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\"\xf9\x01\n" +
 	"\fHistoryState\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1d\n" +
@@ -788,12 +803,11 @@ const file_history_proto_rawDesc = "" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12\x1b\n" +
 	"\tlatest_us\x18\x04 \x01(\x04R\blatestUs\x124\n" +
 	"\avolumes\x18\x05 \x03(\v2\x1a.heatsink.v1.HistoryVolumeR\avolumes\x12+\n" +
-	"\x06images\x18\a \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x12\x1d\n" +
-	"\n" +
-	"trimmed_ms\x18\x06 \x01(\x04R\ttrimmedMs\"\x88\x01\n" +
+	"\x06images\x18\a \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x12 \n" +
+	"\flast_trim_us\x18\x06 \x01(\x04R\n" +
+	"lastTrimUs\"o\n" +
 	"\rHistoryVolume\x12\x19\n" +
-	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x17\n" +
-	"\alast_us\x18\x05 \x01(\x04R\x06lastUs\x12\x1b\n" +
+	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x01(\x04R\blatestMs\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\"\xe8\x01\n" +
@@ -807,7 +821,7 @@ const file_history_proto_rawDesc = "" +
 	"\apatches\x18\x06 \x01(\fR\apatches\x12\x1b\n" +
 	"\tcommit_us\x18\a \x01(\x04R\bcommitUs\x12\x18\n" +
 	"\aexpired\x18\b \x01(\bR\aexpired\x12\x12\n" +
-	"\x04item\x18\t \x01(\fR\x04item\"\xd2\x01\n" +
+	"\x04item\x18\t \x01(\fR\x04item\"\xf3\x01\n" +
 	"\vHistoryRead\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12\x19\n" +
@@ -818,7 +832,9 @@ const file_history_proto_rawDesc = "" +
 	"maxRecords\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1c\n" +
 	"\n" +
-	"tick_to_us\x18\a \x01(\x04R\btickToUs\"\x91\x02\n" +
+	"tick_to_us\x18\a \x01(\x04R\btickToUs\x12\x1f\n" +
+	"\vforgiven_us\x18\b \x01(\x04R\n" +
+	"forgivenUs\"\xe9\x02\n" +
 	"\rHistoryResult\x12\x1b\n" +
 	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x04R\aclockUs\x12\x1b\n" +
@@ -829,11 +845,16 @@ const file_history_proto_rawDesc = "" +
 	"trimmed_us\x18\x06 \x01(\x04R\ttrimmedUs\x12!\n" +
 	"\ftrimmed_home\x18\a \x01(\x06R\vtrimmedHome\x12\x1f\n" +
 	"\vera_dropped\x18\b \x01(\bR\n" +
-	"eraDropped\"\xfa\x01\n" +
+	"eraDropped\x12\x1d\n" +
+	"\n" +
+	"present_us\x18\t \x01(\x04R\tpresentUs\x12 \n" +
+	"\flast_trim_us\x18\n" +
+	" \x01(\x04R\n" +
+	"lastTrimUs\x12\x15\n" +
+	"\x06old_us\x18\v \x01(\x04R\x05oldUs\"\xdd\x01\n" +
 	"\bTrimStep\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.heatsink.v1.TrimStep.RunR\x04runs\x12\x1b\n" +
-	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x12\x1b\n" +
-	"\tbefore_us\x18\x04 \x01(\x04R\bbeforeUs\x12\x1d\n" +
+	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x1af\n" +
 	"\x03Run\x12\x12\n" +

@@ -51,7 +51,7 @@ func (m *HistoryState) CloneVT() *HistoryState {
 	r.OldestEra = m.OldestEra
 	r.LatestUs = m.LatestUs
 	r.Images = m.Images
-	r.TrimmedMs = m.TrimmedMs
+	r.LastTrimUs = m.LastTrimUs
 	if rhs := m.Volumes; rhs != nil {
 		tmpContainer := make([]*HistoryVolume, len(rhs))
 		for k, v := range rhs {
@@ -76,7 +76,6 @@ func (m *HistoryVolume) CloneVT() *HistoryVolume {
 	}
 	r := new(HistoryVolume)
 	r.FirstUs = m.FirstUs
-	r.LastUs = m.LastUs
 	r.LatestMs = m.LatestMs
 	r.Bytes = m.Bytes
 	r.Era = m.Era
@@ -140,6 +139,7 @@ func (m *HistoryRead) CloneVT() *HistoryRead {
 	r.MaxRecords = m.MaxRecords
 	r.MaxBytes = m.MaxBytes
 	r.TickToUs = m.TickToUs
+	r.ForgivenUs = m.ForgivenUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -163,6 +163,9 @@ func (m *HistoryResult) CloneVT() *HistoryResult {
 	r.TrimmedUs = m.TrimmedUs
 	r.TrimmedHome = m.TrimmedHome
 	r.EraDropped = m.EraDropped
+	r.PresentUs = m.PresentUs
+	r.LastTrimUs = m.LastTrimUs
+	r.OldUs = m.OldUs
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*HistoryRow, len(rhs))
 		for k, v := range rhs {
@@ -207,7 +210,6 @@ func (m *TrimStep) CloneVT() *TrimStep {
 	}
 	r := new(TrimStep)
 	r.BeforeMs = m.BeforeMs
-	r.BeforeUs = m.BeforeUs
 	r.OldestEra = m.OldestEra
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*TrimStep_Run, len(rhs))
@@ -293,7 +295,7 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 			}
 		}
 	}
-	if this.TrimmedMs != that.TrimmedMs {
+	if this.LastTrimUs != that.LastTrimUs {
 		return false
 	}
 	if this.Images != that.Images {
@@ -325,9 +327,6 @@ func (this *HistoryVolume) EqualVT(that *HistoryVolume) bool {
 		return false
 	}
 	if this.Era != that.Era {
-		return false
-	}
-	if this.LastUs != that.LastUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -410,6 +409,9 @@ func (this *HistoryRead) EqualVT(that *HistoryRead) bool {
 	if this.TickToUs != that.TickToUs {
 		return false
 	}
+	if this.ForgivenUs != that.ForgivenUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -462,6 +464,15 @@ func (this *HistoryResult) EqualVT(that *HistoryResult) bool {
 		return false
 	}
 	if this.EraDropped != that.EraDropped {
+		return false
+	}
+	if this.PresentUs != that.PresentUs {
+		return false
+	}
+	if this.LastTrimUs != that.LastTrimUs {
+		return false
+	}
+	if this.OldUs != that.OldUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -529,9 +540,6 @@ func (this *TrimStep) EqualVT(that *TrimStep) bool {
 		return false
 	}
 	if this.OldestEra != that.OldestEra {
-		return false
-	}
-	if this.BeforeUs != that.BeforeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -637,8 +645,8 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.TrimmedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedMs))
+	if m.LastTrimUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTrimUs))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -706,11 +714,6 @@ func (m *HistoryVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LastUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUs))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -856,6 +859,11 @@ func (m *HistoryRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForgivenUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgivenUs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TickToUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickToUs))
 		i--
@@ -925,6 +933,21 @@ func (m *HistoryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldUs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.LastTrimUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTrimUs))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.PresentUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PresentUs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.EraDropped {
 		i--
@@ -1082,11 +1105,6 @@ func (m *TrimStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BeforeUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeUs))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.OldestEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
 		i--
@@ -1161,8 +1179,8 @@ func (m *HistoryState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.TrimmedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimmedMs))
+	if m.LastTrimUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTrimUs))
 	}
 	if m.Images != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
@@ -1188,9 +1206,6 @@ func (m *HistoryVolume) SizeVT() (n int) {
 	}
 	if m.Era != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
-	}
-	if m.LastUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1263,6 +1278,9 @@ func (m *HistoryRead) SizeVT() (n int) {
 	if m.TickToUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TickToUs))
 	}
+	if m.ForgivenUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgivenUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1299,6 +1317,15 @@ func (m *HistoryResult) SizeVT() (n int) {
 	}
 	if m.EraDropped {
 		n += 2
+	}
+	if m.PresentUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PresentUs))
+	}
+	if m.LastTrimUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTrimUs))
+	}
+	if m.OldUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1343,9 +1370,6 @@ func (m *TrimStep) SizeVT() (n int) {
 	}
 	if m.OldestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
-	}
-	if m.BeforeUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1638,9 +1662,9 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTrimUs", wireType)
 			}
-			m.TrimmedMs = 0
+			m.LastTrimUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1650,7 +1674,7 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TrimmedMs |= uint64(b&0x7F) << shift
+				m.LastTrimUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1797,25 +1821,6 @@ func (m *HistoryVolume) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
-			}
-			m.LastUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2236,6 +2241,25 @@ func (m *HistoryRead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgivenUs", wireType)
+			}
+			m.ForgivenUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgivenUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2439,6 +2463,63 @@ func (m *HistoryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EraDropped = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresentUs", wireType)
+			}
+			m.PresentUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PresentUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTrimUs", wireType)
+			}
+			m.LastTrimUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTrimUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldUs", wireType)
+			}
+			m.OldUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2677,25 +2758,6 @@ func (m *TrimStep) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestEra |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUs", wireType)
-			}
-			m.BeforeUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BeforeUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3009,9 +3071,9 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTrimUs", wireType)
 			}
-			m.TrimmedMs = 0
+			m.LastTrimUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3021,7 +3083,7 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TrimmedMs |= uint64(b&0x7F) << shift
+				m.LastTrimUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3168,25 +3230,6 @@ func (m *HistoryVolume) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
-			}
-			m.LastUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3598,6 +3641,25 @@ func (m *HistoryRead) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgivenUs", wireType)
+			}
+			m.ForgivenUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgivenUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3801,6 +3863,63 @@ func (m *HistoryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EraDropped = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresentUs", wireType)
+			}
+			m.PresentUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PresentUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTrimUs", wireType)
+			}
+			m.LastTrimUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTrimUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldUs", wireType)
+			}
+			m.OldUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4039,25 +4158,6 @@ func (m *TrimStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestEra |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUs", wireType)
-			}
-			m.BeforeUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BeforeUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
