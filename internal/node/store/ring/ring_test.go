@@ -96,6 +96,7 @@ func begin(t *testing.T, fs vfs.FS, rng *rand.Rand) (*Ring, model) {
 }
 
 // Each life starts from one of the cuts of the last, so later ones meet the blocks of earlier torn writes.
+// CrashClone draws for its files in a map's order, so the seed doesn't fix how far a life gets: the test goes on until it has seen enough.
 func TestAPowerCutAtAnyCallLosesOnlyWhatWasNotSynced(t *testing.T) {
 	type cut struct {
 		fs *vfs.MemFS
@@ -103,8 +104,10 @@ func TestAPowerCutAtAnyCallLosesOnlyWhatWasNotSynced(t *testing.T) {
 	}
 	rng, now := rand.New(rand.NewPCG(1, 0)), cut{fs: vfs.NewCrashableMem()}
 	_, now.model = begin(t, now.fs, rng)
-	torn := 0
-	for range 60 {
+	for life, torn, laps := 0, 0, int64(0); life < 60 || torn == 0 || laps < 2; life++ {
+		if life == 600 {
+			t.Fatalf("in %d lives, %d writes were torn, in %d laps", life, torn, laps)
+		}
 		var cuts []cut
 		r, found, err := now.open(t, errorfs.Wrap(now.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -128,9 +131,7 @@ func TestAPowerCutAtAnyCallLosesOnlyWhatWasNotSynced(t *testing.T) {
 			}
 		}
 		now = cuts[rng.IntN(len(cuts))]
-	}
-	if laps := int64(now.records[0].at) / config(nil).Size; torn == 0 || laps < 2 {
-		t.Errorf("%d writes were torn, in %d laps", torn, laps)
+		laps = int64(now.records[0].at) / config(nil).Size
 	}
 }
 
