@@ -74,6 +74,9 @@ func Open(ctx context.Context, location string) (*Archive, error) {
 // In returns the archive in a bucket.
 func In(b bucket.Bucket) *Archive { return &Archive{b} }
 
+// Bucket returns where the archive is.
+func (a *Archive) Bucket() bucket.Bucket { return a.bucket }
+
 func summaryName(name *wire.BackupName) string { return "tables/" + name.Table + "/" + name.Id }
 func tombstoneName(id string) string           { return "deleted/" + id }
 func dataFolder(id string) string              { return "data/" + id }

@@ -20,6 +20,8 @@ type Bucket interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Get fails with fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)
+	// GetPart is Get for some bytes of an object, of which there must be at least one. It returns fewer if the object ends sooner.
+	GetPart(ctx context.Context, name string, offset, size int64) ([]byte, error)
 	// Modified returns when the object was put, by the store's clock. That may be rounded down to the second,
 	// and may be far from any other clock: it tells that an object has changed, and never how old it is.
 	Modified(ctx context.Context, name string) (time.Time, error)

@@ -42,6 +42,10 @@ func (l *limited) Get(ctx context.Context, name string) ([]byte, error) {
 	return call(ctx, l, name, func(ctx context.Context) ([]byte, error) { return l.inner.Get(ctx, name) })
 }
 
+func (l *limited) GetPart(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	return call(ctx, l, name, func(ctx context.Context) ([]byte, error) { return l.inner.GetPart(ctx, name, offset, size) })
+}
+
 func (l *limited) Modified(ctx context.Context, name string) (time.Time, error) {
 	return call(ctx, l, name, func(ctx context.Context) (time.Time, error) { return l.inner.Modified(ctx, name) })
 }

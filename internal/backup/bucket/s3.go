@@ -87,8 +87,23 @@ func isFull(err error) bool {
 }
 
 func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	return b.get(ctx, name, nil)
+}
+
+func (b *s3Bucket) GetPart(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	data, err := b.get(ctx, name, new(fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)))
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
+		return nil, nil
+	}
+	if n := int64(len(data)); n > size { // a proxy may ignore the range
+		data = data[min(offset, n):min(offset+size, n)]
+	}
+	return data, err
+}
+
+func (b *s3Bucket) get(ctx context.Context, name string, byteRange *string) ([]byte, error) {
 	out, err := signed(b, func() (*s3.GetObjectOutput, error) {
-		return b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: new(b.prefix + name)})
+		return b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: new(b.prefix + name), Range: byteRange})
 	})
 	if noSuchKey(err) {
 		return nil, fmt.Errorf("%s: %w", b.prefix+name, fs.ErrNotExist)

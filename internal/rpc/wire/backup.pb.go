@@ -273,8 +273,11 @@ type BackupSegment struct {
 	Items int64                  `protobuf:"varint,4,opt,name=items,proto3" json:"items,omitempty"`
 	Bytes int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"` // of items, as DynamoDB counts them
 	// The records of request IDs at that moment, and what their partition knew of their dates. Release 0.2 wrote neither, and ignores both.
-	RecordFiles   []*BackupFile `protobuf:"bytes,6,rep,name=record_files,json=recordFiles,proto3" json:"record_files,omitempty"`
-	Dedup         *Dedup        `protobuf:"bytes,7,opt,name=dedup,proto3" json:"dedup,omitempty"`
+	RecordFiles []*BackupFile `protobuf:"bytes,6,rep,name=record_files,json=recordFiles,proto3" json:"record_files,omitempty"`
+	Dedup       *Dedup        `protobuf:"bytes,7,opt,name=dedup,proto3" json:"dedup,omitempty"`
+	// Only of a base: it has every change with a timestamp up to the first, and none with one after the second.
+	ClockUs       uint64 `protobuf:"varint,70,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	LatestUs      uint64 `protobuf:"varint,71,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +359,20 @@ func (x *BackupSegment) GetDedup() *Dedup {
 		return x.Dedup
 	}
 	return nil
+}
+
+func (x *BackupSegment) GetClockUs() uint64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *BackupSegment) GetLatestUs() uint64 {
+	if x != nil {
+		return x.LatestUs
+	}
+	return 0
 }
 
 type BackupFile struct {
@@ -455,7 +472,7 @@ const file_backup_proto_rawDesc = "" +
 	"LoadResult\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\x03R\x05items\"H\n" +
 	"\x0eBackupManifest\x126\n" +
-	"\bsegments\x18\x01 \x03(\v2\x1a.heatsink.v1.BackupSegmentR\bsegments\"\xfa\x01\n" +
+	"\bsegments\x18\x01 \x03(\v2\x1a.heatsink.v1.BackupSegmentR\bsegments\"\xb2\x02\n" +
 	"\rBackupSegment\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12-\n" +
@@ -463,7 +480,9 @@ const file_backup_proto_rawDesc = "" +
 	"\x05items\x18\x04 \x01(\x03R\x05items\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12:\n" +
 	"\frecord_files\x18\x06 \x03(\v2\x17.heatsink.v1.BackupFileR\vrecordFiles\x12(\n" +
-	"\x05dedup\x18\a \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\"v\n" +
+	"\x05dedup\x18\a \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12\x19\n" +
+	"\bclock_us\x18F \x01(\x04R\aclockUs\x12\x1b\n" +
+	"\tlatest_us\x18G \x01(\x04R\blatestUs\"v\n" +
 	"\n" +
 	"BackupFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -112,6 +112,8 @@ func (m *BackupSegment) CloneVT() *BackupSegment {
 	r.Items = m.Items
 	r.Bytes = m.Bytes
 	r.Dedup = m.Dedup.CloneVT()
+	r.ClockUs = m.ClockUs
+	r.LatestUs = m.LatestUs
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*BackupFile, len(rhs))
 		for k, v := range rhs {
@@ -329,6 +331,12 @@ func (this *BackupSegment) EqualVT(that *BackupSegment) bool {
 		}
 	}
 	if !this.Dedup.EqualVT(that.Dedup) {
+		return false
+	}
+	if this.ClockUs != that.ClockUs {
+		return false
+	}
+	if this.LatestUs != that.LatestUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -625,6 +633,20 @@ func (m *BackupSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Dedup != nil {
 		size, err := m.Dedup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -866,6 +888,12 @@ func (m *BackupSegment) SizeVT() (n int) {
 	if m.Dedup != nil {
 		l = m.Dedup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
+	}
+	if m.LatestUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1586,6 +1614,44 @@ func (m *BackupSegment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestUs", wireType)
+			}
+			m.LatestUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,6 +43,8 @@ const (
 
 	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
 
+	PointInTime Level = 5 // a table's history can be shipped to the store of backups, and restored from there
+
 	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
 	BasedDeposits Level = 5 // a large deposit is a base and a difference
 
@@ -84,6 +86,9 @@ var introduced = map[Level][]string{
 		// Streams.
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
 		"ClusterStatus.streams", "ClusterStatus.stream_bytes", "MemberReport.stream_lags_ms",
+
+		// Shipping histories.
+		"Table.recovery_days", "TableUpdate.recovery_days", "BackupSegment.clock_us", "BackupSegment.latest_us",
 
 		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"Request.client", "Request.back_to_back",
