@@ -326,6 +326,7 @@ type HistoryRow struct {
 	CommitUs      uint64 `protobuf:"varint,7,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"` // when its writes count as made, if that is before its first record's timestamp
 	Expired       bool   `protobuf:"varint,8,opt,name=expired,proto3" json:"expired,omitempty"`                   // it is a deletion by time to live
 	Item          []byte `protobuf:"bytes,9,opt,name=item,proto3" json:"item,omitempty"`                          // as the last write left it; empty if that deleted it
+	Ids           []byte `protobuf:"bytes,70,opt,name=ids,proto3" json:"ids,omitempty"`                           // what a restore needs of its writes' request IDs. Those of several rows may be joined end to end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +420,13 @@ func (x *HistoryRow) GetExpired() bool {
 func (x *HistoryRow) GetItem() []byte {
 	if x != nil {
 		return x.Item
+	}
+	return nil
+}
+
+func (x *HistoryRow) GetIds() []byte {
+	if x != nil {
+		return x.Ids
 	}
 	return nil
 }
@@ -810,7 +818,7 @@ const file_history_proto_rawDesc = "" +
 	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x01(\x04R\blatestMs\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\x04R\x03era\"\xe8\x01\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\"\xfa\x01\n" +
 	"\n" +
 	"HistoryRow\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\x06R\x04home\x12!\n" +
@@ -821,7 +829,8 @@ const file_history_proto_rawDesc = "" +
 	"\apatches\x18\x06 \x01(\fR\apatches\x12\x1b\n" +
 	"\tcommit_us\x18\a \x01(\x04R\bcommitUs\x12\x18\n" +
 	"\aexpired\x18\b \x01(\bR\aexpired\x12\x12\n" +
-	"\x04item\x18\t \x01(\fR\x04item\"\xf3\x01\n" +
+	"\x04item\x18\t \x01(\fR\x04item\x12\x10\n" +
+	"\x03ids\x18F \x01(\fR\x03ids\"\xf3\x01\n" +
 	"\vHistoryRead\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12\x19\n" +
