@@ -1,9 +1,12 @@
 package shipped
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -49,46 +52,84 @@ func Applies(row *wire.HistoryRow, segment *wire.BackupSegment, second int64) bo
 	return row.TimestampUs > segment.ClockUs && SecondOf(row.CommitUs) <= second
 }
 
-// Plan follows a table's links, and reads nothing else. It reads one for each later base, and one for each round with changes between three bases.
+// Plan is Start and Sections.
 func (s *Store) Plan(ctx context.Context, t *wire.ShippedTable, second int64) (*Plan, error) {
-	for _, w := range slices.Backward(t.GetWindows()) {
-		if windowOf(w).Contains(second) {
-			return s.plan(ctx, w, second)
-		}
+	base, stretch, err := s.Start(ctx, t, second)
+	if err != nil {
+		return nil, err
 	}
-	return nil, ErrNotRestorable
+	sections, err := s.Sections(ctx, stretch, second)
+	return &Plan{base, sections}, err
 }
 
-func (s *Store) plan(ctx context.Context, w *wire.RecoveryWindow, second int64) (*Plan, error) {
-	var base *wire.ShippedBase
-	from := w.Last // the earliest link that is known to complete that second
-	for at, left := w.LastBase, w.Bases; base == nil; left-- {
-		if left == 0 {
-			return nil, ErrNotRestorable
+// Start returns the base for a restore to a second, and the links that have the changes since. It reads one link for each later base.
+func (s *Store) Start(ctx context.Context, t *wire.ShippedTable, second int64) (base *wire.Backup, _ *wire.ShippedStretch, _ error) {
+	for _, w := range slices.Backward(t.GetWindows()) {
+		if !windowOf(w).Contains(second) {
+			continue
 		}
-		link, err := s.Link(ctx, at)
-		if err != nil {
-			return nil, err
-		}
-		if int64(link.ToUs/1e6) >= second {
-			from = at
-		}
-		if at = link.PreviousBase; SecondOf(link.Base.GetMark().GetFromUs()) <= second {
-			base = link.Base
-		}
-	}
-	plan := &Plan{Base: base.Backup}
-	for at := from; !at.EqualVT(base.After); {
-		link, err := s.Link(ctx, at)
-		if err != nil {
-			return nil, err
-		}
-		for _, section := range link.Sections {
-			if SecondOf(section.EarliestCommitUs) <= second {
-				plan.Sections = append(plan.Sections, section)
+		last := w.Last // the earliest link that is known to complete that second
+		for at, left := w.LastBase, w.Bases; left > 0; left-- {
+			link, err := s.Link(ctx, at)
+			if err != nil {
+				return nil, nil, err
+			}
+			if int64(link.ToUs/1e6) >= second {
+				last = at
+			}
+			if at = link.PreviousBase; SecondOf(link.Base.GetMark().GetFromUs()) <= second {
+				return link.Base.Backup, &wire.ShippedStretch{Last: last, After: link.Base.After}, nil
 			}
 		}
-		at = link.Previous
 	}
-	return plan, nil
+	return nil, nil, ErrNotRestorable
+}
+
+// linksToMilestone is also how many are read at once, which hides a remote store's latency.
+const linksToMilestone = 64
+
+// Sections returns those of some links that have changes up to a second, the latest first.
+func (s *Store) Sections(ctx context.Context, stretch *wire.ShippedStretch, second int64) ([]*wire.ShippedSection, error) {
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(linksToMilestone)
+	var found []*[]*wire.ShippedSection
+	for at := stretch.Last; ; {
+		first, err := s.Link(ctx, at)
+		if err != nil {
+			return nil, cmp.Or(reading.Wait(), err)
+		}
+		milestone, sections := (first.Number-1)/linksToMilestone*linksToMilestone, new([]*wire.ShippedSection)
+		found = append(found, sections)
+		reading.Go(func() (err error) {
+			*sections, err = s.sectionsBackTo(ctx, first, max(milestone, stretch.After), second)
+			return err
+		})
+		if at = first.PreviousMilestone; milestone <= stretch.After {
+			break
+		}
+	}
+	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
+	var all []*wire.ShippedSection
+	for _, sections := range found {
+		all = append(all, *sections...)
+	}
+	return all, nil
+}
+
+func (s *Store) sectionsBackTo(ctx context.Context, link *wire.ShippedLink, after uint64, second int64) (sections []*wire.ShippedSection, err error) {
+	for {
+		for _, section := range link.Sections {
+			if SecondOf(section.EarliestCommitUs) <= second {
+				sections = append(sections, section)
+			}
+		}
+		if link.Number <= after+1 {
+			return sections, nil
+		}
+		if link, err = s.Link(ctx, link.Previous); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -2,7 +2,7 @@
 //
 //	history/manifests/LINE-ROUND       a SHA-256, and then the compressed wire.ShippingManifest that it is of
 //	history/LINE/SHELF/BATCH/NAME      parts, end to end: sections of changes, or links
-//	data/base-ID/NAME                  a base: a backup's files, without a summary
+//	data/base-LINE-ROUND-TABLE/NAME    a base: a backup's files, without a summary
 //
 // Each round, nodes write sections, and control writes a link for each table that has any, and then a manifest. That lists every
 // table with its windows, and each window with its last link. So the latest manifest leads to everything, and by checksums:
@@ -37,8 +37,15 @@ func In(a *archive.Archive) *Store { return &Store{a.Bucket()} }
 
 const basePrefix = "base-"
 
-// BaseID takes what archive.NewID returns.
-func BaseID(id string) string { return basePrefix + id }
+const baseFormat = basePrefix + "%016x-%d-%016x"
+
+func baseID(line, round, table uint64) string { return fmt.Sprintf(baseFormat, line, round, table) }
+
+// originOf returns the line and the round that began a base.
+func originOf(id string) (line, round uint64) {
+	_, _ = fmt.Sscanf(id, baseFormat, &line, &round, new(uint64)) // or else it is of no known line
+	return line, round
+}
 
 // IsBase tells a base's ID from a backup's.
 func IsBase(id string) bool { return strings.HasPrefix(id, basePrefix) }

@@ -69,7 +69,7 @@ func (x ShippedTable_Ending) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShippedTable_Ending.Descriptor instead.
 func (ShippedTable_Ending) EnumDescriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{3, 0}
+	return file_shipped_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // A ShippingManifest is all that one cluster has shipped, as a round left it.
@@ -77,12 +77,12 @@ type ShippingManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A line is the manifests of one founding of one catalog. A copy of a cluster can't be told from the original after a power cut, so both begin another.
 	Line          uint64            `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
-	Round         uint64            `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`                          // rises within the line, with gaps
-	WrittenMs     int64             `protobuf:"varint,3,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"` // by control's clock; only for people, and to choose among lines
-	ElapsedMs     uint64            `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // measured by the monotonic clocks of those who wrote this line and its ancestors, so it never leads real time
-	Tables        []*ShippedTable   `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`                         // by ID
-	Ancestors     []*Ancestor       `protobuf:"bytes,6,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                   // whose files it may use, oldest first
-	Discarded     []*DiscardedBase  `protobuf:"bytes,7,rep,name=discarded,proto3" json:"discarded,omitempty"`
+	Round         uint64            `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`                                                                              // rises within the line, with gaps
+	WrittenMs     int64             `protobuf:"varint,3,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`                                                     // by control's clock; only for people, and to choose among lines
+	ElapsedMs     uint64            `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`                                                     // measured by the monotonic clocks of those who wrote this line and its ancestors, so it never leads real time
+	Tables        []*ShippedTable   `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`                                                                             // by ID
+	Ancestors     []*Ancestor       `protobuf:"bytes,6,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                                                       // whose files it may use, oldest first
+	Discarded     []string          `protobuf:"bytes,7,rep,name=discarded,proto3" json:"discarded,omitempty"`                                                                       // the bases that it no longer needs, and that have yet to be deleted
 	Pruned        map[uint32]uint64 `protobuf:"bytes,8,rep,name=pruned,proto3" json:"pruned,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each shelf of this line: the first round whose files may still be there
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -160,7 +160,7 @@ func (x *ShippingManifest) GetAncestors() []*Ancestor {
 	return nil
 }
 
-func (x *ShippingManifest) GetDiscarded() []*DiscardedBase {
+func (x *ShippingManifest) GetDiscarded() []string {
 	if x != nil {
 		return x.Discarded
 	}
@@ -235,59 +235,6 @@ func (x *Ancestor) GetElapsedMs() uint64 {
 	return 0
 }
 
-// A DiscardedBase is one that no window of the manifest needs, and that has yet to be deleted.
-type DiscardedBase struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	ElapsedMs     uint64                 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // since when
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DiscardedBase) Reset() {
-	*x = DiscardedBase{}
-	mi := &file_shipped_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DiscardedBase) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DiscardedBase) ProtoMessage() {}
-
-func (x *DiscardedBase) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DiscardedBase.ProtoReflect.Descriptor instead.
-func (*DiscardedBase) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *DiscardedBase) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *DiscardedBase) GetElapsedMs() uint64 {
-	if x != nil {
-		return x.ElapsedMs
-	}
-	return 0
-}
-
 // A ShippedTable is what the store has of one table.
 type ShippedTable struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +253,7 @@ type ShippedTable struct {
 
 func (x *ShippedTable) Reset() {
 	*x = ShippedTable{}
-	mi := &file_shipped_proto_msgTypes[3]
+	mi := &file_shipped_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +265,7 @@ func (x *ShippedTable) String() string {
 func (*ShippedTable) ProtoMessage() {}
 
 func (x *ShippedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[3]
+	mi := &file_shipped_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +278,7 @@ func (x *ShippedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippedTable.ProtoReflect.Descriptor instead.
 func (*ShippedTable) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{3}
+	return file_shipped_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShippedTable) GetTable() *Table {
@@ -392,12 +339,15 @@ func (x *ShippedTable) GetShelves() uint64 {
 
 // A RecoveryWindow is a stretch of a table's history without a gap. Its times are commit times, in microseconds since 1970.
 type RecoveryWindow struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	FromUs   uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`      // its oldest base's; zero until it has one
-	ToUs     uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`            // all changes that were committed up to this have been shipped. It may be less than from_us
-	Last     *StoredPart            `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                         // its latest ShippedLink
-	LastBase *StoredPart            `protobuf:"bytes,4,opt,name=last_base,json=lastBase,proto3" json:"last_base,omitempty"` // the latest that has a base
-	Bases    uint32                 `protobuf:"varint,5,opt,name=bases,proto3" json:"bases,omitempty"`                      // how many of those are kept, counting back from that
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FromUs    uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`      // its oldest base's; zero until it has one
+	ToUs      uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`            // all changes that were committed up to this have been shipped. It may be less than from_us
+	Last      *StoredPart            `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                         // its latest ShippedLink
+	LastBase  *StoredPart            `protobuf:"bytes,4,opt,name=last_base,json=lastBase,proto3" json:"last_base,omitempty"` // the latest that has a base
+	Bases     uint32                 `protobuf:"varint,5,opt,name=bases,proto3" json:"bases,omitempty"`                      // how many of those are kept, counting back from that
+	Links     uint64                 `protobuf:"varint,10,opt,name=links,proto3" json:"links,omitempty"`                     // how many it has had
+	Milestone *StoredPart            `protobuf:"bytes,11,opt,name=milestone,proto3" json:"milestone,omitempty"`              // the latest whose number is a multiple of 64
+	Began     uint64                 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`                     // the round
 	// For pruning:
 	Oldest        *BaseMark `protobuf:"bytes,6,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Second        *BaseMark `protobuf:"bytes,7,opt,name=second,proto3" json:"second,omitempty"` // absent if it keeps only one
@@ -409,7 +359,7 @@ type RecoveryWindow struct {
 
 func (x *RecoveryWindow) Reset() {
 	*x = RecoveryWindow{}
-	mi := &file_shipped_proto_msgTypes[4]
+	mi := &file_shipped_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +371,7 @@ func (x *RecoveryWindow) String() string {
 func (*RecoveryWindow) ProtoMessage() {}
 
 func (x *RecoveryWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[4]
+	mi := &file_shipped_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +384,7 @@ func (x *RecoveryWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWindow.ProtoReflect.Descriptor instead.
 func (*RecoveryWindow) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{4}
+	return file_shipped_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecoveryWindow) GetFromUs() uint64 {
@@ -468,6 +418,27 @@ func (x *RecoveryWindow) GetLastBase() *StoredPart {
 func (x *RecoveryWindow) GetBases() uint32 {
 	if x != nil {
 		return x.Bases
+	}
+	return 0
+}
+
+func (x *RecoveryWindow) GetLinks() uint64 {
+	if x != nil {
+		return x.Links
+	}
+	return 0
+}
+
+func (x *RecoveryWindow) GetMilestone() *StoredPart {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
+}
+
+func (x *RecoveryWindow) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
 	}
 	return 0
 }
@@ -514,7 +485,7 @@ type BaseMark struct {
 
 func (x *BaseMark) Reset() {
 	*x = BaseMark{}
-	mi := &file_shipped_proto_msgTypes[5]
+	mi := &file_shipped_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +497,7 @@ func (x *BaseMark) String() string {
 func (*BaseMark) ProtoMessage() {}
 
 func (x *BaseMark) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[5]
+	mi := &file_shipped_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +510,7 @@ func (x *BaseMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseMark.ProtoReflect.Descriptor instead.
 func (*BaseMark) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{5}
+	return file_shipped_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BaseMark) GetId() string {
@@ -579,19 +550,21 @@ func (x *BaseMark) GetBytes() int64 {
 
 // A ShippedLink is what one round added to a window. Each names those before it by their checksums, so none can be lost unnoticed.
 type ShippedLink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Previous      *StoredPart            `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
-	PreviousBase  *StoredPart            `protobuf:"bytes,2,opt,name=previous_base,json=previousBase,proto3" json:"previous_base,omitempty"` // the latest earlier link that has a base
-	ToUs          uint64                 `protobuf:"varint,3,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`                        // the window's, as the round left it
-	Sections      []*ShippedSection      `protobuf:"bytes,4,rep,name=sections,proto3" json:"sections,omitempty"`
-	Base          *ShippedBase           `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Previous          *StoredPart            `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	PreviousBase      *StoredPart            `protobuf:"bytes,2,opt,name=previous_base,json=previousBase,proto3" json:"previous_base,omitempty"` // the latest earlier link that has a base
+	ToUs              uint64                 `protobuf:"varint,3,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`                        // the window's, as the round left it
+	Sections          []*ShippedSection      `protobuf:"bytes,4,rep,name=sections,proto3" json:"sections,omitempty"`
+	Base              *ShippedBase           `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
+	Number            uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`                                               // from 1
+	PreviousMilestone *StoredPart            `protobuf:"bytes,7,opt,name=previous_milestone,json=previousMilestone,proto3" json:"previous_milestone,omitempty"` // lets a reader follow many stretches of links at once
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShippedLink) Reset() {
 	*x = ShippedLink{}
-	mi := &file_shipped_proto_msgTypes[6]
+	mi := &file_shipped_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +576,7 @@ func (x *ShippedLink) String() string {
 func (*ShippedLink) ProtoMessage() {}
 
 func (x *ShippedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[6]
+	mi := &file_shipped_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +589,7 @@ func (x *ShippedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippedLink.ProtoReflect.Descriptor instead.
 func (*ShippedLink) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{6}
+	return file_shipped_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShippedLink) GetPrevious() *StoredPart {
@@ -654,11 +627,25 @@ func (x *ShippedLink) GetBase() *ShippedBase {
 	return nil
 }
 
+func (x *ShippedLink) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ShippedLink) GetPreviousMilestone() *StoredPart {
+	if x != nil {
+		return x.PreviousMilestone
+	}
+	return nil
+}
+
 // A ShippedBase is a backup without a cut. Each of its segments has every change up to its clock_us, and none after its latest_us.
 type ShippedBase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Backup        *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"` // sealed, and never published
-	After         *StoredPart            `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`   // the window's last link when it was begun. It lacks no change of that link, or of those before
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`  // the number of the window's last link when it was begun. It lacks no change of that link, or of those before
 	Mark          *BaseMark              `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`     // its from_us is the latest of its segments' latest_us
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -666,7 +653,7 @@ type ShippedBase struct {
 
 func (x *ShippedBase) Reset() {
 	*x = ShippedBase{}
-	mi := &file_shipped_proto_msgTypes[7]
+	mi := &file_shipped_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +665,7 @@ func (x *ShippedBase) String() string {
 func (*ShippedBase) ProtoMessage() {}
 
 func (x *ShippedBase) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[7]
+	mi := &file_shipped_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +678,7 @@ func (x *ShippedBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippedBase.ProtoReflect.Descriptor instead.
 func (*ShippedBase) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{7}
+	return file_shipped_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShippedBase) GetBackup() *Backup {
@@ -701,11 +688,11 @@ func (x *ShippedBase) GetBackup() *Backup {
 	return nil
 }
 
-func (x *ShippedBase) GetAfter() *StoredPart {
+func (x *ShippedBase) GetAfter() uint64 {
 	if x != nil {
 		return x.After
 	}
-	return nil
+	return 0
 }
 
 func (x *ShippedBase) GetMark() *BaseMark {
@@ -713,6 +700,59 @@ func (x *ShippedBase) GetMark() *BaseMark {
 		return x.Mark
 	}
 	return nil
+}
+
+// A ShippedStretch is some successive links.
+type ShippedStretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          *StoredPart            `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"` // the number of the link before its first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShippedStretch) Reset() {
+	*x = ShippedStretch{}
+	mi := &file_shipped_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShippedStretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShippedStretch) ProtoMessage() {}
+
+func (x *ShippedStretch) ProtoReflect() protoreflect.Message {
+	mi := &file_shipped_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShippedStretch.ProtoReflect.Descriptor instead.
+func (*ShippedStretch) Descriptor() ([]byte, []int) {
+	return file_shipped_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ShippedStretch) GetLast() *StoredPart {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *ShippedStretch) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 // ShippedRows are what a section holds. They are in the order of hash, key and timestamp, and have no patches.
@@ -765,7 +805,7 @@ var File_shipped_proto protoreflect.FileDescriptor
 
 const file_shipped_proto_rawDesc = "" +
 	"\n" +
-	"\rshipped.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\rhistory.proto\x1a\x0eshipping.proto\"\x9a\x03\n" +
+	"\rshipped.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\rhistory.proto\x1a\x0eshipping.proto\"\xfe\x02\n" +
 	"\x10ShippingManifest\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -774,8 +814,8 @@ const file_shipped_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\x04R\telapsedMs\x121\n" +
 	"\x06tables\x18\x05 \x03(\v2\x19.heatsink.v1.ShippedTableR\x06tables\x123\n" +
-	"\tancestors\x18\x06 \x03(\v2\x15.heatsink.v1.AncestorR\tancestors\x128\n" +
-	"\tdiscarded\x18\a \x03(\v2\x1a.heatsink.v1.DiscardedBaseR\tdiscarded\x12A\n" +
+	"\tancestors\x18\x06 \x03(\v2\x15.heatsink.v1.AncestorR\tancestors\x12\x1c\n" +
+	"\tdiscarded\x18\a \x03(\tR\tdiscarded\x12A\n" +
 	"\x06pruned\x18\b \x03(\v2).heatsink.v1.ShippingManifest.PrunedEntryR\x06pruned\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -784,11 +824,7 @@ const file_shipped_proto_rawDesc = "" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\">\n" +
-	"\rDiscardedBase\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
-	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"\x8c\x03\n" +
+	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\"\x8c\x03\n" +
 	"\fShippedTable\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x125\n" +
 	"\awindows\x18\x02 \x03(\v2\x1b.heatsink.v1.RecoveryWindowR\awindows\x128\n" +
@@ -803,13 +839,17 @@ const file_shipped_proto_rawDesc = "" +
 	"\tNOT_ENDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"TURNED_OFF\x10\x01\x12\v\n" +
-	"\aDELETED\x10\x02\"\xe3\x02\n" +
+	"\aDELETED\x10\x02\"\xc6\x03\n" +
 	"\x0eRecoveryWindow\x12\x17\n" +
 	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
 	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\x12+\n" +
 	"\x04last\x18\x03 \x01(\v2\x17.heatsink.v1.StoredPartR\x04last\x124\n" +
 	"\tlast_base\x18\x04 \x01(\v2\x17.heatsink.v1.StoredPartR\blastBase\x12\x14\n" +
-	"\x05bases\x18\x05 \x01(\rR\x05bases\x12-\n" +
+	"\x05bases\x18\x05 \x01(\rR\x05bases\x12\x14\n" +
+	"\x05links\x18\n" +
+	" \x01(\x04R\x05links\x125\n" +
+	"\tmilestone\x18\v \x01(\v2\x17.heatsink.v1.StoredPartR\tmilestone\x12\x14\n" +
+	"\x05began\x18\f \x01(\x04R\x05began\x12-\n" +
 	"\x06oldest\x18\x06 \x01(\v2\x15.heatsink.v1.BaseMarkR\x06oldest\x12-\n" +
 	"\x06second\x18\a \x01(\v2\x15.heatsink.v1.BaseMarkR\x06second\x12-\n" +
 	"\x06newest\x18\b \x01(\v2\x15.heatsink.v1.BaseMarkR\x06newest\x12\x1d\n" +
@@ -822,17 +862,22 @@ const file_shipped_proto_rawDesc = "" +
 	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\x12\x1f\n" +
 	"\vfirst_round\x18\x04 \x01(\x04R\n" +
 	"firstRound\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xfc\x01\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xdc\x02\n" +
 	"\vShippedLink\x123\n" +
 	"\bprevious\x18\x01 \x01(\v2\x17.heatsink.v1.StoredPartR\bprevious\x12<\n" +
 	"\rprevious_base\x18\x02 \x01(\v2\x17.heatsink.v1.StoredPartR\fpreviousBase\x12\x13\n" +
 	"\x05to_us\x18\x03 \x01(\x04R\x04toUs\x127\n" +
 	"\bsections\x18\x04 \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\x12,\n" +
-	"\x04base\x18\x05 \x01(\v2\x18.heatsink.v1.ShippedBaseR\x04base\"\x94\x01\n" +
+	"\x04base\x18\x05 \x01(\v2\x18.heatsink.v1.ShippedBaseR\x04base\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\x12F\n" +
+	"\x12previous_milestone\x18\a \x01(\v2\x17.heatsink.v1.StoredPartR\x11previousMilestone\"{\n" +
 	"\vShippedBase\x12+\n" +
-	"\x06backup\x18\x01 \x01(\v2\x13.heatsink.v1.BackupR\x06backup\x12-\n" +
-	"\x05after\x18\x02 \x01(\v2\x17.heatsink.v1.StoredPartR\x05after\x12)\n" +
-	"\x04mark\x18\x03 \x01(\v2\x15.heatsink.v1.BaseMarkR\x04mark\":\n" +
+	"\x06backup\x18\x01 \x01(\v2\x13.heatsink.v1.BackupR\x06backup\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12)\n" +
+	"\x04mark\x18\x03 \x01(\v2\x15.heatsink.v1.BaseMarkR\x04mark\"S\n" +
+	"\x0eShippedStretch\x12+\n" +
+	"\x04last\x18\x01 \x01(\v2\x17.heatsink.v1.StoredPartR\x04last\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\":\n" +
 	"\vShippedRows\x12+\n" +
 	"\x04rows\x18\x01 \x03(\v2\x17.heatsink.v1.HistoryRowR\x04rowsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -854,12 +899,12 @@ var file_shipped_proto_goTypes = []any{
 	(ShippedTable_Ending)(0), // 0: heatsink.v1.ShippedTable.Ending
 	(*ShippingManifest)(nil), // 1: heatsink.v1.ShippingManifest
 	(*Ancestor)(nil),         // 2: heatsink.v1.Ancestor
-	(*DiscardedBase)(nil),    // 3: heatsink.v1.DiscardedBase
-	(*ShippedTable)(nil),     // 4: heatsink.v1.ShippedTable
-	(*RecoveryWindow)(nil),   // 5: heatsink.v1.RecoveryWindow
-	(*BaseMark)(nil),         // 6: heatsink.v1.BaseMark
-	(*ShippedLink)(nil),      // 7: heatsink.v1.ShippedLink
-	(*ShippedBase)(nil),      // 8: heatsink.v1.ShippedBase
+	(*ShippedTable)(nil),     // 3: heatsink.v1.ShippedTable
+	(*RecoveryWindow)(nil),   // 4: heatsink.v1.RecoveryWindow
+	(*BaseMark)(nil),         // 5: heatsink.v1.BaseMark
+	(*ShippedLink)(nil),      // 6: heatsink.v1.ShippedLink
+	(*ShippedBase)(nil),      // 7: heatsink.v1.ShippedBase
+	(*ShippedStretch)(nil),   // 8: heatsink.v1.ShippedStretch
 	(*ShippedRows)(nil),      // 9: heatsink.v1.ShippedRows
 	nil,                      // 10: heatsink.v1.ShippingManifest.PrunedEntry
 	(*Table)(nil),            // 11: heatsink.v1.Table
@@ -870,32 +915,33 @@ var file_shipped_proto_goTypes = []any{
 	(*HistoryRow)(nil),       // 16: heatsink.v1.HistoryRow
 }
 var file_shipped_proto_depIdxs = []int32{
-	4,  // 0: heatsink.v1.ShippingManifest.tables:type_name -> heatsink.v1.ShippedTable
+	3,  // 0: heatsink.v1.ShippingManifest.tables:type_name -> heatsink.v1.ShippedTable
 	2,  // 1: heatsink.v1.ShippingManifest.ancestors:type_name -> heatsink.v1.Ancestor
-	3,  // 2: heatsink.v1.ShippingManifest.discarded:type_name -> heatsink.v1.DiscardedBase
-	10, // 3: heatsink.v1.ShippingManifest.pruned:type_name -> heatsink.v1.ShippingManifest.PrunedEntry
-	11, // 4: heatsink.v1.ShippedTable.table:type_name -> heatsink.v1.Table
-	5,  // 5: heatsink.v1.ShippedTable.windows:type_name -> heatsink.v1.RecoveryWindow
-	0,  // 6: heatsink.v1.ShippedTable.ending:type_name -> heatsink.v1.ShippedTable.Ending
-	12, // 7: heatsink.v1.ShippedTable.cursors:type_name -> heatsink.v1.ShippingCursor
-	13, // 8: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
-	13, // 9: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
-	6,  // 10: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
-	6,  // 11: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
-	6,  // 12: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
+	10, // 2: heatsink.v1.ShippingManifest.pruned:type_name -> heatsink.v1.ShippingManifest.PrunedEntry
+	11, // 3: heatsink.v1.ShippedTable.table:type_name -> heatsink.v1.Table
+	4,  // 4: heatsink.v1.ShippedTable.windows:type_name -> heatsink.v1.RecoveryWindow
+	0,  // 5: heatsink.v1.ShippedTable.ending:type_name -> heatsink.v1.ShippedTable.Ending
+	12, // 6: heatsink.v1.ShippedTable.cursors:type_name -> heatsink.v1.ShippingCursor
+	13, // 7: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
+	13, // 8: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
+	13, // 9: heatsink.v1.RecoveryWindow.milestone:type_name -> heatsink.v1.StoredPart
+	5,  // 10: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
+	5,  // 11: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
+	5,  // 12: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
 	13, // 13: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
 	13, // 14: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
 	14, // 15: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
-	8,  // 16: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
-	15, // 17: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
-	13, // 18: heatsink.v1.ShippedBase.after:type_name -> heatsink.v1.StoredPart
-	6,  // 19: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
-	16, // 20: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 16: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
+	13, // 17: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
+	15, // 18: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
+	5,  // 19: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
+	13, // 20: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
+	16, // 21: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_shipped_proto_init() }

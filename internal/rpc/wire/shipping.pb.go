@@ -246,6 +246,587 @@ func (x *ShippingCursor) GetLine() uint64 {
 	return 0
 }
 
+// A ShipRequest asks a node to ship the histories of partitions that it leads, in the order given.
+type ShipRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`     // control's --backups
+	Line          uint64                 `protobuf:"fixed64,2,opt,name=line,proto3" json:"line,omitempty"` // zero only asks for the partitions' marks
+	Round         uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	LastRound     uint64                 `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"` // whose manifest the node must be able to see
+	WorkMs        uint32                 `protobuf:"varint,5,opt,name=work_ms,json=workMs,proto3" json:"work_ms,omitempty"`          // after so long it ships only a little more of each
+	Orders        []*ShipOrder           `protobuf:"bytes,6,rep,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShipRequest) Reset() {
+	*x = ShipRequest{}
+	mi := &file_shipping_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShipRequest) ProtoMessage() {}
+
+func (x *ShipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShipRequest.ProtoReflect.Descriptor instead.
+func (*ShipRequest) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShipRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ShipRequest) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *ShipRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ShipRequest) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *ShipRequest) GetWorkMs() uint32 {
+	if x != nil {
+		return x.WorkMs
+	}
+	return 0
+}
+
+func (x *ShipRequest) GetOrders() []*ShipOrder {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+type ShipOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Shelf         uint32                 `protobuf:"varint,2,opt,name=shelf,proto3" json:"shelf,omitempty"`
+	First         uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"` // the partition that holds this hash answers, as far as it reaches
+	Last          uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
+	Command       *ShipCommand           `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShipOrder) Reset() {
+	*x = ShipOrder{}
+	mi := &file_shipping_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShipOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShipOrder) ProtoMessage() {}
+
+func (x *ShipOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShipOrder.ProtoReflect.Descriptor instead.
+func (*ShipOrder) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShipOrder) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *ShipOrder) GetShelf() uint32 {
+	if x != nil {
+		return x.Shelf
+	}
+	return 0
+}
+
+func (x *ShipOrder) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ShipOrder) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *ShipOrder) GetCommand() *ShipCommand {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+// A ShipCommand raises a partition's clock to the date, and notes that all its rows so far may have been shipped.
+type ShipCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Line          uint64                 `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Window        uint64                 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`                        // the round in which the table's open window began. If that is this one, it begins here, and nothing is shipped
+	Cursors       []*ShippingCursor      `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                       // of the order's hashes
+	Lines         []uint64               `protobuf:"fixed64,5,rep,packed,name=lines,proto3" json:"lines,omitempty"`                  // of all the table's cursors
+	ShippedUs     uint64                 `protobuf:"varint,6,opt,name=shipped_us,json=shippedUs,proto3" json:"shipped_us,omitempty"` // the least of those
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShipCommand) Reset() {
+	*x = ShipCommand{}
+	mi := &file_shipping_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShipCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShipCommand) ProtoMessage() {}
+
+func (x *ShipCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShipCommand.ProtoReflect.Descriptor instead.
+func (*ShipCommand) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShipCommand) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *ShipCommand) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ShipCommand) GetWindow() uint64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *ShipCommand) GetCursors() []*ShippingCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *ShipCommand) GetLines() []uint64 {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *ShipCommand) GetShippedUs() uint64 {
+	if x != nil {
+		return x.ShippedUs
+	}
+	return 0
+}
+
+// ShippingState is a part of HistoryState. It lets a partition tell whether a cursor is of its own past, and whether it has all rows since.
+type ShippingState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Window        uint64                 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
+	Marks         []*ShippingState_Mark  `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`                              // none if the window has been broken, or none has begun
+	ReleasedUs    uint64                 `protobuf:"varint,3,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"` // rows up to this may be gone
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShippingState) Reset() {
+	*x = ShippingState{}
+	mi := &file_shipping_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShippingState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShippingState) ProtoMessage() {}
+
+func (x *ShippingState) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShippingState.ProtoReflect.Descriptor instead.
+func (*ShippingState) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShippingState) GetWindow() uint64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *ShippingState) GetMarks() []*ShippingState_Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *ShippingState) GetReleasedUs() uint64 {
+	if x != nil {
+		return x.ReleasedUs
+	}
+	return 0
+}
+
+type ShipResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shipments     []*Shipment            `protobuf:"bytes,1,rep,name=shipments,proto3" json:"shipments,omitempty"` // one for each order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShipResponse) Reset() {
+	*x = ShipResponse{}
+	mi := &file_shipping_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShipResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShipResponse) ProtoMessage() {}
+
+func (x *ShipResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShipResponse.ProtoReflect.Descriptor instead.
+func (*ShipResponse) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ShipResponse) GetShipments() []*Shipment {
+	if x != nil {
+		return x.Shipments
+	}
+	return nil
+}
+
+type Shipment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Problem       string                 `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`                    // if there is one, there is nothing else
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`                        // of the hashes that it answers for
+	Broken        bool                   `protobuf:"varint,3,opt,name=broken,proto3" json:"broken,omitempty"`                     // the window can't go on
+	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`             // of the partition
+	ClosedUs      uint64                 `protobuf:"varint,5,opt,name=closed_us,json=closedUs,proto3" json:"closed_us,omitempty"` // the partition has filed every change that will ever have a commit time up to this
+	CutShort      bool                   `protobuf:"varint,6,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"` // it has filed rows that are not shipped
+	Cursors       []*ShippingCursor      `protobuf:"bytes,7,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Sections      []*ShippedSection      `protobuf:"bytes,8,rep,name=sections,proto3" json:"sections,omitempty"`
+	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"` // only if they were asked for
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shipment) Reset() {
+	*x = Shipment{}
+	mi := &file_shipping_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shipment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shipment) ProtoMessage() {}
+
+func (x *Shipment) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
+func (*Shipment) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Shipment) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *Shipment) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Shipment) GetBroken() bool {
+	if x != nil {
+		return x.Broken
+	}
+	return false
+}
+
+func (x *Shipment) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Shipment) GetClosedUs() uint64 {
+	if x != nil {
+		return x.ClosedUs
+	}
+	return 0
+}
+
+func (x *Shipment) GetCutShort() bool {
+	if x != nil {
+		return x.CutShort
+	}
+	return false
+}
+
+func (x *Shipment) GetCursors() []*ShippingCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *Shipment) GetSections() []*ShippedSection {
+	if x != nil {
+		return x.Sections
+	}
+	return nil
+}
+
+func (x *Shipment) GetMarks() []*ShippingState_Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// A ShippingRecord is all that the catalog holds of shipping.
+type ShippingRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Line          uint64                 `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
+	Founding      uint64                 `protobuf:"varint,2,opt,name=founding,proto3" json:"founding,omitempty"` // whose line that is
+	Round         uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`       // the latest that has begun
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShippingRecord) Reset() {
+	*x = ShippingRecord{}
+	mi := &file_shipping_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShippingRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShippingRecord) ProtoMessage() {}
+
+func (x *ShippingRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShippingRecord.ProtoReflect.Descriptor instead.
+func (*ShippingRecord) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShippingRecord) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *ShippingRecord) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
+func (x *ShippingRecord) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+// A Mark is the latest ShipCommand of one line.
+type ShippingState_Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Line          uint64                 `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	ClockUs       uint64                 `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShippingState_Mark) Reset() {
+	*x = ShippingState_Mark{}
+	mi := &file_shipping_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShippingState_Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShippingState_Mark) ProtoMessage() {}
+
+func (x *ShippingState_Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShippingState_Mark.ProtoReflect.Descriptor instead.
+func (*ShippingState_Mark) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *ShippingState_Mark) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *ShippingState_Mark) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ShippingState_Mark) GetClockUs() uint64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
 var File_shipping_proto protoreflect.FileDescriptor
 
 const file_shipping_proto_rawDesc = "" +
@@ -269,7 +850,56 @@ const file_shipping_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
 	"through_us\x18\x03 \x01(\x04R\tthroughUs\x12\x12\n" +
-	"\x04line\x18\x04 \x01(\x06R\x04lineB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x04line\x18\x04 \x01(\x06R\x04line\"\xb1\x01\n" +
+	"\vShipRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
+	"\x04line\x18\x02 \x01(\x06R\x04line\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x04 \x01(\x04R\tlastRound\x12\x17\n" +
+	"\awork_ms\x18\x05 \x01(\rR\x06workMs\x12.\n" +
+	"\x06orders\x18\x06 \x03(\v2\x16.heatsink.v1.ShipOrderR\x06orders\"\x95\x01\n" +
+	"\tShipOrder\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
+	"\x05shelf\x18\x02 \x01(\rR\x05shelf\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x06R\x04last\x122\n" +
+	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\"\xbb\x01\n" +
+	"\vShipCommand\x12\x12\n" +
+	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06window\x18\x03 \x01(\x04R\x06window\x125\n" +
+	"\acursors\x18\x04 \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x12\x14\n" +
+	"\x05lines\x18\x05 \x03(\x06R\x05lines\x12\x1d\n" +
+	"\n" +
+	"shipped_us\x18\x06 \x01(\x04R\tshippedUs\"\xcc\x01\n" +
+	"\rShippingState\x12\x16\n" +
+	"\x06window\x18\x01 \x01(\x04R\x06window\x125\n" +
+	"\x05marks\x18\x02 \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x1f\n" +
+	"\vreleased_us\x18\x03 \x01(\x04R\n" +
+	"releasedUs\x1aK\n" +
+	"\x04Mark\x12\x12\n" +
+	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x19\n" +
+	"\bclock_us\x18\x03 \x01(\x04R\aclockUs\"C\n" +
+	"\fShipResponse\x123\n" +
+	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\xd1\x02\n" +
+	"\bShipment\x12\x18\n" +
+	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x16\n" +
+	"\x06broken\x18\x03 \x01(\bR\x06broken\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\tclosed_us\x18\x05 \x01(\x04R\bclosedUs\x12\x1b\n" +
+	"\tcut_short\x18\x06 \x01(\bR\bcutShort\x125\n" +
+	"\acursors\x18\a \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x127\n" +
+	"\bsections\x18\b \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\x125\n" +
+	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\"V\n" +
+	"\x0eShippingRecord\x12\x12\n" +
+	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x1a\n" +
+	"\bfounding\x18\x02 \x01(\x04R\bfounding\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05roundB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_shipping_proto_rawDescOnce sync.Once
@@ -283,19 +913,35 @@ func file_shipping_proto_rawDescGZIP() []byte {
 	return file_shipping_proto_rawDescData
 }
 
-var file_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_shipping_proto_goTypes = []any{
-	(*StoredPart)(nil),     // 0: heatsink.v1.StoredPart
-	(*ShippedSection)(nil), // 1: heatsink.v1.ShippedSection
-	(*ShippingCursor)(nil), // 2: heatsink.v1.ShippingCursor
+	(*StoredPart)(nil),         // 0: heatsink.v1.StoredPart
+	(*ShippedSection)(nil),     // 1: heatsink.v1.ShippedSection
+	(*ShippingCursor)(nil),     // 2: heatsink.v1.ShippingCursor
+	(*ShipRequest)(nil),        // 3: heatsink.v1.ShipRequest
+	(*ShipOrder)(nil),          // 4: heatsink.v1.ShipOrder
+	(*ShipCommand)(nil),        // 5: heatsink.v1.ShipCommand
+	(*ShippingState)(nil),      // 6: heatsink.v1.ShippingState
+	(*ShipResponse)(nil),       // 7: heatsink.v1.ShipResponse
+	(*Shipment)(nil),           // 8: heatsink.v1.Shipment
+	(*ShippingRecord)(nil),     // 9: heatsink.v1.ShippingRecord
+	(*ShippingState_Mark)(nil), // 10: heatsink.v1.ShippingState.Mark
 }
 var file_shipping_proto_depIdxs = []int32{
-	0, // 0: heatsink.v1.ShippedSection.part:type_name -> heatsink.v1.StoredPart
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0,  // 0: heatsink.v1.ShippedSection.part:type_name -> heatsink.v1.StoredPart
+	4,  // 1: heatsink.v1.ShipRequest.orders:type_name -> heatsink.v1.ShipOrder
+	5,  // 2: heatsink.v1.ShipOrder.command:type_name -> heatsink.v1.ShipCommand
+	2,  // 3: heatsink.v1.ShipCommand.cursors:type_name -> heatsink.v1.ShippingCursor
+	10, // 4: heatsink.v1.ShippingState.marks:type_name -> heatsink.v1.ShippingState.Mark
+	8,  // 5: heatsink.v1.ShipResponse.shipments:type_name -> heatsink.v1.Shipment
+	2,  // 6: heatsink.v1.Shipment.cursors:type_name -> heatsink.v1.ShippingCursor
+	1,  // 7: heatsink.v1.Shipment.sections:type_name -> heatsink.v1.ShippedSection
+	10, // 8: heatsink.v1.Shipment.marks:type_name -> heatsink.v1.ShippingState.Mark
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_shipping_proto_init() }
@@ -309,7 +955,7 @@ func file_shipping_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shipping_proto_rawDesc), len(file_shipping_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
