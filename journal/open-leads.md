@@ -35,14 +35,14 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 ## Streams
 
 - **Bytes written miss their target of 1.5 times**, at [1.25 to 2.4](history-on-disk.md). No second tree was built. Padding rows under 512 bytes is the next thing to try.
-- Greedy consumers raise bystanders' p99 by 1.2 to 1.5 times, against 1.1. Cutting the routers' share for streams 2.5-fold didn't help, and cost consumers two thirds of their rate, so that cut should probably be undone. There is no marked test.
+- Greedy consumers raise bystanders' p99 by 1.2 to 1.5 times, against 1.1. Cutting the routers' share for streams didn't help, and was undone. There is no marked test.
 - Comparisons of replicas skip the history's rows. The simulation has no salvage.
 - A table without a stream was not timed against the build before. The torture no longer runs transactions or combined writes on such a table.
 - Only `CreateTable` and `UpdateTable` are checked for fields that control of 0.4 would keep unread (`router/levelled.go`). A new field in another call needs the same.
 - For restores to a time: locks don't store their timestamps, and a history must be asked to keep at least new images.
 - If on-demand tables get a budget of 40,000, see that their streams don't get hundreds of shards. One poller lists only 100.
 - KCL and Flink have not been run. A stopped consumer can't be shown while others read.
-- Seed 21000900105, outside CI's range, waits for `trust-disks` as documented, which the simulation doesn't excuse.
+- Seed 21000900105, outside CI's range, waits for `trust-disks` as documented, which the simulation doesn't excuse. At `5e742ece`, seed 9000950010 left one narrow partition's probe unanswered for 5 s, though it had a leader and a majority. That resembles H14, and was not traced.
 
 ## Limits that could be lifted
 

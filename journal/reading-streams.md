@@ -85,6 +85,6 @@ Six more pairs, at `15325f5b`, with a fifth of a core at each router:
 | In the calm | 1.10, 1.27, 1.27 | 0.85, 1.12, 1.13, 1.14, 1.21, 1.24 |
 | A busy shard's lag at p99, in ms | 62, 66, 179 | 57, 59, 75 |
 
-None of 173,000 bystanders was refused. **The guess was wrong**: a third of the records left the surge's ratio as it was, or worse. Other changes lie between the two builds too. The cause is still unknown, and the cut stays only because it came too late to take back and measure again.
+None of 173,000 bystanders was refused. **The guess was wrong**: a third of the records left the surge's ratio as it was, or worse. Other changes lie between the two builds too. The cause is still unknown. So the cut was taken back, and the manual has the first column's figures.
 
-The routers' 0.89 cores are over twice their two rations. So a poll costs more than the 100 µs that it is charged, or its waits do: each sleeps on a timer twice, and wakes a goroutine. That also makes the "30,000 records a second" beside the constant an estimate for one consumer of full pages, and no measurement. Next, run the consumers that follow apart from those that start over, to tell polls from bytes. If it is the polls, hold an empty one at its leader until there is a record, in place of asking 50 times a second.
+The routers' 0.89 cores are over twice their two rations. So a poll costs more than the 100 µs that it is charged, or its waits do: each sleeps on a timer twice, and wakes a goroutine. Next, run the consumers that follow apart from those that start over, to tell polls from bytes. If it is the polls, hold an empty one at its leader until there is a record, in place of asking 50 times a second.

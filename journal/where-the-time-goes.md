@@ -143,6 +143,18 @@ A served bystander spent on average 63 ms in its router, 51 going to the node an
 
 **Hot keys got almost nothing:** 1,400 of their 208,000 requests a second, while a fifth of the budget went unused. A node that is late refuses them whatever the budget, and on these machines every node is always late.
 
+### The lost zone and the restarts, from the same records
+
+With the zone frozen, refusals held steady for the 20 s, at about 3,000 a second, and 4,500 with wide windows. Even routers on good hosts refused 2.3 to 2.8%. One of the table's 32 partitions gets 2,700 bystanders' requests a second, so that is what one or two partitions would lose if they served next to nothing.
+
+Three of the 100 surviving storage machines had 3.5 to 4.9 cores withheld in that period, and four had 3.0 to 4.7 in the other run. They sent a third to a half of the others' packets. With three replicas, a slow node hands over what it leads and the other two make the majority. With two, every write and strong read waits for it, and 6 to 8% of partitions had such a member. **So this is probably the machines**, though the records don't say where those partitions lay.
+
+We had guessed that inquiries about throttled writes filled the tournament's leaders, since routers made 570,000 a second. But no storage machine sent more than 37,000 packets a second in any period, against a usual 27,000, because nodes pace their batches.
+
+A restart's 5 s include waiting for the requests in hand, of which the slowest 1% took over 5 s on these machines. The two parts were not timed apart.
+
+The sampled routers held their lock for 50 to 90% of the time, yet only 16% of one's CPU profile lay under it. So its holder was mostly not running.
+
 ## What stands in the way
 
 CPU is within 1.3 times its limit, and the typical request within 2.5 times the loaded network's. In order:

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// While a router has calls for single items, consumers get 1/64 of its cores, and at least a fifth of one, which reads 30,000 records a second.
-	rationedShare, leastRationedCores = 1.0 / 64, 0.2
+	// While a router has calls for single items, consumers get a sixteenth of its cores, and at least a quarter of one.
+	// Less did bystanders no good (journal/reading-streams.md).
+	rationedShare, leastRationedCores = 1.0 / 16, 0.25
 	// They may use this much ahead of that, so that a consumer which pauses between polls isn't kept waiting.
 	rationAhead = 20 * time.Millisecond
 	// A poll costs about so much besides the work that is timed, and each of its reads so much.
