@@ -56,7 +56,7 @@ const (
 	Delete                 // attribute, set
 )
 
-var spellings = map[Op]string{
+var spellings = [1 << 8]string{
 	Size: "size", IfNotExists: "if_not_exists", ListAppend: "list_append", Plus: "+", Minus: "-",
 	And: "AND", Or: "OR", Not: "NOT", Between: "BETWEEN", In: "IN",
 	Eq: "=", Ne: "<>", Lt: "<", Le: "<=", Gt: ">", Ge: ">=",
@@ -72,10 +72,11 @@ func (op Op) String() string { return spellings[op] }
 // none: as a condition it always holds, and as an update it changes nothing.
 type Expr struct {
 	op    Op
+	bound bool
+	open  bool // it is part of an outline, and has a placeholder
 	args  []Expr
 	path  Path       // of an attr
 	value item.Value // of a constant, or of an attr that is bound
-	bound bool
 }
 
 // New applies an operator. Unlike a Parser, it checks nothing.
@@ -119,21 +120,24 @@ func (e Expr) Outside(among func(name string) bool) (names []string) {
 }
 
 // Size returns what the expression adds to the size of its request: its names and values, each time that it uses one.
-func (e Expr) Size() (size int) {
-	e.each(func(e Expr) {
-		size += e.value.Size()
-		for _, s := range e.path {
-			size += len(s.name)
-		}
-	})
+func (e Expr) Size() int { return e.size() }
+
+func (e *Expr) size() int {
+	size := e.value.Size()
+	for _, s := range e.path {
+		size += len(s.name)
+	}
+	for i := range e.args {
+		size += e.args[i].size()
+	}
 	return size
 }
 
 // each visits the expression and all its parts.
 func (e Expr) each(visit func(Expr)) {
 	visit(e)
-	for _, a := range e.args {
-		a.each(visit)
+	for i := range e.args {
+		e.args[i].each(visit)
 	}
 }
 
@@ -150,19 +154,19 @@ func (e Expr) Compile() []byte {
 }
 
 // compiledBytes is a little over the truth. Growing the result instead would leave several times its size as garbage.
-func (e Expr) compiledBytes() int {
+func (e *Expr) compiledBytes() int {
 	const framing = 2 + binary.MaxVarintLen32
 	bytes := framing + len(e.value.Bytes())
 	for _, s := range e.path {
 		bytes += framing + len(s.name)
 	}
-	for _, a := range e.args {
-		bytes += a.compiledBytes()
+	for i := range e.args {
+		bytes += e.args[i].compiledBytes()
 	}
 	return bytes
 }
 
-func (e Expr) appendCompiled(dst []byte) []byte {
+func (e *Expr) appendCompiled(dst []byte) []byte {
 	dst = append(dst, byte(e.op))
 	switch e.op {
 	case constant:
@@ -177,8 +181,8 @@ func (e Expr) appendCompiled(dst []byte) []byte {
 		return dst
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(e.args)))
-	for _, a := range e.args {
-		dst = a.appendCompiled(dst)
+	for i := range e.args {
+		dst = e.args[i].appendCompiled(dst)
 	}
 	return dst
 }

@@ -31,6 +31,8 @@ type Parser struct {
 	used   map[string]bool // placeholders of both kinds
 	filled int             // bytes that they have stood for
 
+	outlining bool // it leaves the placeholders open, and so checks only the syntax
+
 	// Of the expression being parsed:
 	lexer
 	err           error // the first that isn't a syntax error; those take precedence
@@ -93,12 +95,12 @@ func (p *Parser) Finish() error {
 
 // Condition parses a condition, filter or key condition. Errors name it as the parameter.
 func (p *Parser) Condition(parameter, text string) (Expr, error) {
-	return parse(p, parameter, text, (*Parser).disjunction)
+	return p.expression(parameter, text, conditionGrammar)
 }
 
 // Update parses an UpdateExpression.
 func (p *Parser) Update(text string) (Expr, error) {
-	return parse(p, "UpdateExpression", text, (*Parser).sections)
+	return p.expression("UpdateExpression", text, updateGrammar)
 }
 
 // Projection parses a ProjectionExpression.
@@ -159,10 +161,24 @@ func (p *Parser) failf(format string, args ...any) {
 func (p *Parser) apply(op Op, args ...Expr) Expr {
 	e := New(op, args...)
 	p.operators++
-	if !p.failed() {
-		p.fail(checkOperands(e))
-	}
+	p.check(&e)
 	return e
+}
+
+// check takes a part whose own parts have been checked. Every check that depends on a name or a value belongs here, so that outlines get it too.
+func (p *Parser) check(e *Expr) {
+	if p.failed() || p.outlining {
+		return
+	}
+	switch e.op {
+	case Set, Remove:
+	case Add, Delete:
+		p.err = checkAction(e.op, e.args[1].value.Type)
+	case Actions:
+		p.err = e.checkTargets()
+	default:
+		p.err = checkOperands(*e)
+	}
 }
 
 // The grammar of conditions, loosest first:
@@ -252,9 +268,7 @@ func (p *Parser) sections() Expr {
 			update.args = append(update.args, p.action(op))
 		}
 	}
-	if len(update.args) > 1 && !p.failed() {
-		p.fail(checkApart(update.targets()))
-	}
+	p.check(&update)
 	return update
 }
 
@@ -265,9 +279,9 @@ func (p *Parser) action(op Op) Expr {
 		p.need("=")
 		return New(op, target, p.sum())
 	case Add, Delete:
-		operand := p.constant()
-		p.fail(checkAction(op, operand.value.Type))
-		return New(op, target, operand)
+		action := New(op, target, p.constant())
+		p.check(&action)
+		return action
 	}
 	return New(op, target)
 }
@@ -329,7 +343,13 @@ func (p *Parser) constant() Expr {
 	if word := p.peek(); len(word) < 2 || word[0] != ':' {
 		p.unexpected()
 	}
-	placeholder := p.advance()
+	if p.outlining {
+		return Expr{op: constant, path: Path{{name: p.advance()}}}
+	}
+	return p.valueOf(p.advance())
+}
+
+func (p *Parser) valueOf(placeholder string) Expr {
 	v := p.values.Get(placeholder)
 	if !v.Exists() {
 		p.failf("An expression attribute value used in expression is not defined; attribute value: %s", placeholder)
@@ -367,18 +387,24 @@ func (p *Parser) name() string {
 	word := p.peek()
 	switch {
 	case len(word) > 1 && word[0] == '#':
-		name, ok := p.names[word]
-		if !ok {
-			p.failf("An expression attribute name used in the document path is not defined; attribute name: %s", word)
+		if !p.outlining {
+			return p.nameOf(p.advance())
 		}
-		p.use(p.advance(), len(name))
-		return name
 	case !isIdentifier(word):
 		p.unexpected()
 	case reservedWords.has(word):
 		p.failf("Attribute name is a reserved keyword; reserved keyword: %s", word)
 	}
 	return p.advance()
+}
+
+func (p *Parser) nameOf(placeholder string) string {
+	name, ok := p.names[placeholder]
+	if !ok {
+		p.failf("An expression attribute name used in the document path is not defined; attribute name: %s", placeholder)
+	}
+	p.use(placeholder, len(name))
+	return name
 }
 
 func (p *Parser) index() int {

@@ -32,7 +32,21 @@ func CheckUpdate(update Expr, schema item.Schema) error {
 			return item.ErrNameTooLong
 		}
 	}
-	return checkApart(update.targets())
+	return update.checkTargets()
+}
+
+// checkTargets is checkApart for an update's actions. Most have a few, for different attributes, which takes no sorting to see.
+func (e *Expr) checkTargets() error {
+	const few = 8
+	var names [few]string
+	for i := range e.args {
+		path := e.args[i].arg(0).path
+		if i == few || len(path) == 0 || slices.Contains(names[:i], path[0].name) {
+			return checkApart(e.targets())
+		}
+		names[i] = path[0].name
+	}
+	return nil
 }
 
 // Touched returns the paths of an update's actions: what UPDATED_OLD and UPDATED_NEW return.
