@@ -90,6 +90,11 @@ func (r *ListBackups) Build() (_ *wire.ListBackupsRequest, err error) {
 // RestoreTableFromBackup is the call of that name.
 type RestoreTableFromBackup struct {
 	OnBackup
+	RestoreTarget
+}
+
+// A RestoreTarget is the part of a restore that describes the new table.
+type RestoreTarget struct {
 	TargetTableName               string
 	BillingModeOverride           string
 	ProvisionedThroughputOverride *ProvisionedThroughput
@@ -103,7 +108,10 @@ type RestoreTableFromBackup struct {
 	GlobalSecondaryIndexOverride []GlobalIndex
 }
 
-func (r *RestoreTableFromBackup) overrides() *settings {
+// Target returns the new table's name.
+func (r *RestoreTarget) Target() string { return r.TargetTableName }
+
+func (r *RestoreTarget) overrides() *settings {
 	return &settings{
 		BillingMode: r.BillingModeOverride, ProvisionedThroughput: r.ProvisionedThroughputOverride,
 		OnDemandThroughput: r.OnDemandThroughputOverride, SSESpecification: r.SSESpecificationOverride,
@@ -111,7 +119,7 @@ func (r *RestoreTableFromBackup) overrides() *settings {
 }
 
 // Check finds what is wrong whatever the backup.
-func (r *RestoreTableFromBackup) Check() error {
+func (r *RestoreTarget) Check() error {
 	var broken violations
 	r.overrides().constrain(&broken)
 	constrainIndexes(&broken, "localSecondaryIndexOverride", r.LocalSecondaryIndexOverride)
@@ -120,7 +128,7 @@ func (r *RestoreTableFromBackup) Check() error {
 }
 
 // Billing returns the new table's, given the backup's.
-func (r *RestoreTableFromBackup) Billing(old *wire.Billing) (*wire.Billing, error) {
+func (r *RestoreTarget) Billing(old *wire.Billing) (*wire.Billing, error) {
 	s := r.overrides()
 	keepsMode := s.BillingMode == "" || (s.BillingMode == PayPerRequest) == old.GetPayPerRequest()
 	if keepsMode && s.ProvisionedThroughput == nil && s.OnDemandThroughput == nil {
