@@ -40,6 +40,10 @@ func (l *lock) do(f func(now time.Duration)) {
 		l.leave(now)
 		return
 	}
+	l.leaveToHolder(f)
+}
+
+func (l *lock) leaveToHolder(f func(now time.Duration)) {
 	l.left.add(event{f, l.now()})
 	l.catchUp() // the holder may have gone meanwhile
 }
