@@ -165,6 +165,8 @@ func (t *fakeTable) Shed(hash uint64, _ item.Key, _ bool) (reply *wire.Reply) {
 	return reply
 }
 
+func (*fakeTable) MayShed() bool { return true }
+
 func (*fakeTable) ShedsByItem(uint64) bool { return false }
 
 func (t *fakeTable) Send(r *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
