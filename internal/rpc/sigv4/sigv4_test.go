@@ -159,15 +159,16 @@ func TestCachedKeyDiesWithItsSecret(t *testing.T) {
 	}
 }
 
-func TestCacheIsBounded(t *testing.T) {
+func TestMoreKeysThanTheCacheHoldsAreAllVerified(t *testing.T) {
 	var v Verifier
-	for i := range maxCachedKeys + 10 {
-		if err := verify(&v, testSecret, signedBySDK(t, fmt.Sprint("region", i), http.Header{}), testBody); err != nil {
+	for i := range 2 * maxCachedKeys {
+		h := signedBySDK(t, fmt.Sprint("region", i%(maxCachedKeys+10)), http.Header{})
+		if err := verify(&v, testSecret, h, testBody); err != nil {
 			t.Fatal(err)
 		}
-	}
-	if len(v.keys) > maxCachedKeys {
-		t.Errorf("%d keys are cached", len(v.keys))
+		if err := verify(&v, "another secret", h, testBody); !errors.Is(err, ErrMismatch) {
+			t.Fatalf("under another secret: %v", err)
+		}
 	}
 }
 

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"errors"
-	"sync"
+	"hash/maphash"
+	"sync/atomic"
 	"time"
 )
 
@@ -90,8 +91,20 @@ type Headers interface{ PeekBytes(name []byte) []byte }
 
 // A Verifier checks signatures. The zero Verifier is ready, and safe for concurrent use.
 type Verifier struct {
-	mu   sync.RWMutex
-	keys map[string]*signingKey // by credential; only keys that have verified a request
+	// Only keys that have verified a request. A credential may be in either place of one pair, so
+	// finding it takes no lock, which every core would have to write to.
+	keys [maxCachedKeys / 2][2]atomic.Pointer[cachedKey]
+}
+
+type cachedKey struct {
+	*signingKey
+	credential string
+}
+
+var placeSeed = maphash.MakeSeed()
+
+func (v *Verifier) places(a *Authorization) *[2]atomic.Pointer[cachedKey] {
+	return &v.keys[maphash.Bytes(placeSeed, a.credential)%uint64(len(v.keys))]
 }
 
 // Verify checks that a POST of the body to "/" was signed with the secret,
@@ -136,22 +149,19 @@ func CheckDate(signedAt, now time.Time) error {
 var dateHeader = []byte("x-amz-date")
 
 func (v *Verifier) key(a *Authorization, secret string) (key *signingKey, cached bool) {
-	v.mu.RLock()
-	key = v.keys[string(a.credential)]
-	v.mu.RUnlock()
-	if key != nil && key.secret == secret {
-		return key, true
+	places := v.places(a)
+	for i := range places {
+		if k := places[i].Load(); k != nil && k.credential == string(a.credential) && k.secret == secret {
+			return k.signingKey, true
+		}
 	}
 	return deriveKey(secret, string(a.day), string(a.region)), false
 }
 
+// remember drops the older of the pair. A miss costs only microseconds.
 func (v *Verifier) remember(a *Authorization, key *signingKey) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.keys == nil || len(v.keys) >= maxCachedKeys {
-		v.keys = map[string]*signingKey{} // a miss costs only microseconds
-	}
-	v.keys[string(a.credential)] = key
+	places := v.places(a)
+	places[1].Store(places[0].Swap(&cachedKey{key, string(a.credential)}))
 }
 
 // appendCanonicalHeaders insists on ascending names, as the scheme does. That also
