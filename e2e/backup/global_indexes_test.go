@@ -131,7 +131,7 @@ func TestAGlobalIndexAsClientsAndOperatorsSeeIt(t *testing.T) {
 	)
 	s.says("Scan", `{`+index+`,'ConsistentRead':true}`, "Consistent reads are not supported")
 	s.says("Scan", `{'TableName':'members','IndexName':'by-level'}`, "does not have the specified index")
-	s.says("Scan", `{`+index+`,'Limit':1,'ReturnConsumedCapacity':'INDEXES'}`, `'TableName':'members'`, `'by-guild':{'CapacityUnits':1}`, `'Table':{'CapacityUnits':0}`)
+	s.says("Scan", `{`+index+`,'Limit':1,'ReturnConsumedCapacity':'INDEXES'}`, `'TableName':'members'`, `'by-guild':{'CapacityUnits':0.5}`, `'Table':{'CapacityUnits':0}`)
 	s.says("PutItem", `{'TableName':'members','Item':`+misfit+`}`, "Type mismatch for Index Key guild")
 	s.says("BatchWriteItem", batch, "ValidationException", "Type mismatch for Index Key guild")
 	s.says("GetItem", `{'TableName':'members','ConsistentRead':true,'Key':{`+ann+`}}`, "{}")

@@ -79,7 +79,7 @@ func (c collector) shards(e emitter) {
 	e.counter("differing_stretches", "Those whose digests differed.", float64(s.Compared.Mismatches))
 	e.counter("compared_partitions", "Comparisons of a whole partition that have ended.", float64(s.Compared.Passes))
 	e.counter("disputed_items", "Items that leaders here have begun to refuse, because their replicas differed.", float64(s.Compared.Disputes))
-	e.counter("admitted_units", "Read and write units admitted.", float64(s.Admission.Units))
+	e.counter("admitted_units", "Read and write units admitted, as budgets count them.", s.Admission.Units)
 	e.counter("borrowed_units", "Units borrowed from tables' pools.", s.Admission.Borrowed)
 	e.counter("shared_reads", "Reads that each answered more than one client.", float64(s.Shared.Reads))
 	e.counter("shared_readers", "Clients answered by those reads.", float64(s.Shared.Readers))

@@ -57,7 +57,7 @@ type Counters struct {
 	Admitted uint64
 	Waited   uint64
 	Refused  [wire.Refusal_BUSY + 1]uint64 // by cause
-	Units    uint64                        // admitted
+	Units    float64                       // admitted, as budgets count them
 	Borrowed float64                       // tokens received from the pool
 }
 

@@ -262,8 +262,8 @@ func (g *Gate) Settle(now time.Duration, table, partition uint64) *wire.Pledge {
 }
 
 // outsized refuses a price that the table's budget, or the ceiling, could never hold. Otherwise it returns the zero Decision.
-func outsized(s *wire.Settings, kind heat.Kind, units uint32) Decision {
-	if least := budget.LeastBudget(units); uint64(least) > budgetsOf(s)[kind] {
+func (tk *Ticket) outsized(s *wire.Settings, units uint32) Decision {
+	if least := budget.LeastBudget(uint32(math.Ceil(tk.price(units)))); uint64(least) > budgetsOf(s)[tk.kind] {
 		return Decision{Verdict: Refused, Cause: wire.Refusal_TABLE_BUDGET, RetryAfter: outsizedRetry, Least: least}
 	}
 	if least := budget.LeastCeiling(units); uint64(least) > s.Ceiling {

@@ -26,8 +26,15 @@ func (l *live) auditBudget(now time.Duration, kind heat.Kind, led []*partition, 
 		return
 	}
 	var census heat.Census
+	var demand, cost float64
 	for _, p := range led {
-		census.AddCold(p.load[kind].demandCold)
+		load := &p.load[kind]
+		census.AddCold(load.demandCold)
+		demand, cost = demand+load.demand, cost+load.demand*load.price()
+	}
+	buys := 1.0 // the census's units for each token
+	if cost > 0 {
+		buys = demand / cost
 	}
 	for k := range l.keys.Keys() {
 		if _, ok := byHash.Get(k.Hash); ok {
@@ -35,8 +42,8 @@ func (l *live) auditBudget(now time.Duration, kind heat.Kind, led []*partition, 
 		}
 	}
 	outage := now-l.waiting.backlogAt <= patience || now < l.impairedUntil[kind] || account.Unsaved > 0
-	overloaded := account.Excess().Present(now) || census.Unchecked() > account.Terms.Budget
-	pressure.auditor.Audit(now, &census, heat.Shortage{Rate: account.Slice, Passing: outage && !overloaded, Lowered: pressure.lowered != 0})
+	overloaded := account.Excess().Present(now) || census.Unchecked() > buys*account.Terms.Budget
+	pressure.auditor.Audit(now, &census, heat.Shortage{Rate: buys * account.Slice, Passing: outage && !overloaded, Lowered: pressure.lowered != 0})
 }
 
 // auditCeiling sees all that is asked of its limit. So if that fits, something else has emptied the ceiling.

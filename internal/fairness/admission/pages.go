@@ -133,7 +133,7 @@ func (tk *Ticket) takesTurns(in obstacle) bool {
 func (l *pageLine) await(now time.Duration, tk *Ticket, in obstacle) {
 	if in.ofBudget() {
 		l.Wait(now, tk.pageSince, turnLife)
-		l.units += float64(tk.Units)
+		l.units += tk.price(tk.Units)
 	} else {
 		tk.partition.pageTurn.Wait(now, tk.pageSince, turnLife)
 	}

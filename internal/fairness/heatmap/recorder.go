@@ -229,7 +229,7 @@ func (t *tally) add(e Event, crowd Crowd) {
 		t.serve(e, served, crowd, kind)
 	}
 	t.refused[band] += units * refusals
-	t.flows[kind].refused += units * refusals
+	t.flows[kind].refused += e.price() * refusals
 	t.crowds[crowd].refused += refusals
 }
 
@@ -242,8 +242,13 @@ func (t *tally) usageOf(p *wire.Descriptor) *usage {
 	return u
 }
 
+// price is what the budget pays for each client. Flows are shown beside the budgets, so they count that.
+func (e Event) price() float32 {
+	return float32(wire.BudgetPrice(float64(e.Units), e.Request.HalfPrice))
+}
+
 func (t *tally) serve(e Event, clients float32, crowd Crowd, kind heat.Kind) {
-	units := float32(e.Units)
+	units := e.price()
 	t.usageOf(e.Partition).served[kind] += float64(units * clients)
 	t.flows[kind].served += units * clients
 	t.flows[kind].shared += units * (clients - 1)

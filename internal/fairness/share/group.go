@@ -69,15 +69,17 @@ func Sharable(req *wire.Request) bool {
 
 // An item is all that a read's answer depends on. For a Query that includes its range, index and limit, and how far
 // its page has got. Filters and projections are left to each client's router, so they needn't be the same.
+// The price must be, since one read charges all its readers alike.
 type item struct {
 	table, hash uint64
 	kind        wire.Request_Kind
 	step        wire.PageStep
+	halfPrice   bool
 	key, body   string
 }
 
 func itemOf(req *wire.Request) item {
-	return item{req.Table, req.Hash, req.Kind, req.PageStep, string(req.Key), string(req.Body)}
+	return item{req.Table, req.Hash, req.Kind, req.PageStep, req.HalfPrice, string(req.Key), string(req.Body)}
 }
 
 // A line is where the readers of one item gather.

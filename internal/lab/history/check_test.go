@@ -190,7 +190,7 @@ func TestLimitsHoldInEveryWindow(t *testing.T) {
 		}
 		return attempts
 	}
-	budgets := map[string]Budget{"t": {Read: 10, Write: 1}}
+	budgets := map[string]Budget{"t": {Read: 5, Write: 1}} // each costs it half a unit
 	if err := Check(&History{Budgets: budgets, Attempts: reads(110)}).Err(); err != nil {
 		t.Error(err)
 	}

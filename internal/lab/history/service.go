@@ -41,25 +41,34 @@ func (f Fault) hit(a *Attempt) bool {
 // busiest returns the most units that were certainly admitted within one window,
 // and when that window began. An operation was admitted at some time between its
 // start and its result, so it counts only if the window holds both.
-func busiest(ops []*operation, window time.Duration) (most int, from time.Duration) {
+func busiest(ops []*operation, window time.Duration, price func(*operation) float64) (most float64, from time.Duration) {
 	type change struct {
 		at    time.Duration
-		units int
+		units float64
 	}
 	var changes []change
 	for _, o := range ops {
-		if earliest, units := o.result.Ended-window, max(1, o.result.Units); earliest <= o.start {
+		if earliest, units := o.result.Ended-window, price(o); earliest <= o.start {
 			changes = append(changes, change{earliest, units}, change{o.start, -units})
 		}
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.units, b.units)) })
-	sum := 0
+	sum := 0.0
 	for _, c := range changes {
 		if sum += c.units; sum > most {
 			most, from = sum, c.at
 		}
 	}
 	return most, from
+}
+
+func onCeiling(o *operation) float64 { return float64(max(1, o.result.Units)) }
+
+func onBudget(o *operation) float64 {
+	if o.Kind == EventualRead {
+		return onCeiling(o) / 2
+	}
+	return onCeiling(o)
 }
 
 // admitted groups the decided operations, so that a write counts once for its ID.
@@ -89,8 +98,8 @@ func checkBudgets(h *History, items []*item, breach reporter) (peak float64) {
 		if rate == 0 {
 			continue
 		}
-		units, from := busiest(ops, budgetWindow)
-		share := float64(units) / (float64(rate) * budgetWindow.Seconds())
+		units, from := busiest(ops, budgetWindow, onBudget)
+		share := units / (float64(rate) * budgetWindow.Seconds())
 		if peak = max(peak, share); share > budgetTolerance {
 			breach("%s was admitted %.1f%% of its %s budget in the %v from %v", acc.table, 100*share, side, budgetWindow, from)
 		}
@@ -109,9 +118,9 @@ func checkCeilings(h *History, items []*item, breach reporter) {
 		})
 		for _, window := range []time.Duration{time.Second, budgetWindow} {
 			limit := float64(h.Ceiling) * (window + ceilingBurst).Seconds()
-			units, from := busiest(ops, window)
-			if float64(units) > limit {
-				breach("partition %v was admitted %d units in the %v from %v, at a ceiling of %d", partition, units, window, from, h.Ceiling)
+			units, from := busiest(ops, window, onCeiling)
+			if units > limit {
+				breach("partition %v was admitted %.0f units in the %v from %v, at a ceiling of %d", partition, units, window, from, h.Ceiling)
 			}
 		}
 	}

@@ -109,7 +109,7 @@ func (c *clients) operationOn(t *table, key string, hash uint64, kind history.Ki
 	o.Request = history.Request{Op: c.lastOp, Table: t.name, Key: key, Kind: kind}
 	o.wire = &wire.Request{
 		Table: t.id, Key: encoded(o.Key), Hash: hash,
-		Strong: kind == history.StrongRead, Units: 1, TimeoutMs: uint32(tryLimit / ms),
+		Strong: kind == history.StrongRead, HalfPrice: kind == history.EventualRead, Units: 1, TimeoutMs: uint32(tryLimit / ms),
 	}
 	if kind.Writes() {
 		var gold *int64

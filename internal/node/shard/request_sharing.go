@@ -35,7 +35,7 @@ func shares(settings *wire.Settings, req *wire.Request) bool {
 }
 
 // tagWouldHelp reports whether a request for which the ceiling has no room would have been shared or combined, had its table's owner asked for that.
-// That gains nothing unless the budget is above the ceiling.
+// That gains nothing unless the budget would pay for more than the ceiling.
 func (h *sharing) tagWouldHelp(req *wire.Request) bool {
 	g := h.s.tables.holder(req.Table, req.Hash)
 	if g == nil || req.Announced {
@@ -45,7 +45,7 @@ func (h *sharing) tagWouldHelp(req *wire.Request) bool {
 	if req.Kind == wire.Request_WRITE {
 		return !settings.CombineWrites && settings.WriteBudget > settings.Ceiling
 	}
-	return share.Sharable(req) && !settings.ShareReads && settings.ReadBudget > settings.Ceiling
+	return share.Sharable(req) && !settings.ShareReads && float64(settings.ReadBudget) > wire.BudgetPrice(float64(settings.Ceiling), req.HalfPrice)
 }
 
 // gathers reports whether it has taken a new call.

@@ -26,7 +26,7 @@ func TestAHotKeyInABatchGoesUnprocessed(t *testing.T) {
 		'bags':{'Keys':[{'pk':{'S':'bob'},'sk':{'N':'1'}}]}}}`).
 		is(`{'Responses':{'players':[{'gold':{'N':'1'}}],'bags':[]},
 			'UnprocessedKeys':{'players':{'Keys':[{'pk':{'S':'ann'}}],'ProjectionExpression':'gold','ConsistentRead':true}},
-			'ConsumedCapacity':[{'TableName':'bags','CapacityUnits':1},{'TableName':'players','CapacityUnits':2}]}`)
+			'ConsumedCapacity':[{'TableName':'bags','CapacityUnits':0.5},{'TableName':'players','CapacityUnits':2}]}`)
 
 	// With nothing processed, the call itself is refused, so that SDKs back off.
 	d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putAnnEntry+`]}}`).has("X-Heatsink-Refusal", "hot-key")

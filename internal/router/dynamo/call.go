@@ -58,6 +58,7 @@ type call struct {
 	table      table
 	capacity   request.Capacity
 	metrics    bool
+	halfPrice  bool
 	projection expr.Projection
 	sent       *wire.Request // no longer its own, and only to be read
 	reply      *wire.Reply

@@ -16,13 +16,14 @@ type price struct {
 	units   uint32
 	indexes [index.MaxLocal]uint32
 	global  []*wire.FeedUnits // on top of the units. An index may be listed many times
+	half    bool              // they are an eventually consistent read's
 	side    string            // the member in which a transaction repeats each figure
 }
 
 const readUnits, writeUnits = `,"ReadCapacityUnits":`, `,"WriteCapacityUnits":`
 
 func (p price) appendUnits(out []byte, units uint32) []byte {
-	out = strconv.AppendUint(append(out, `"CapacityUnits":`...), uint64(units), 10)
+	out = strconv.AppendFloat(append(out, `"CapacityUnits":`...), wire.BudgetPrice(float64(units), p.half), 'f', -1, 64)
 	if p.side != "" {
 		out = strconv.AppendUint(append(out, p.side...), uint64(units), 10)
 	}

@@ -134,11 +134,11 @@ func TestItemsAreFetchedOnlyForWhatAnIndexLacks(t *testing.T) {
 		`,'FilterExpression':'note > :p'`:      {game("ann", 1, entry), 1},
 	} {
 		d.call("Query", `{`+annsGames+`,'IndexName':'by-map','Limit':1,'ReturnConsumedCapacity':'INDEXES'`+params+`}`).is(fmt.Sprintf(
-			`{'Items':[%s],'Count':1,'ScannedCount':1,'LastEvaluatedKey':%s,'ConsumedCapacity':{'TableName':'games','CapacityUnits':%d,
-			'Table':{'CapacityUnits':%d},'LocalSecondaryIndexes':{'by-map':{'CapacityUnits':1}}}}`, want.item, last, 1+want.fetched, want.fetched))
+			`{'Items':[%s],'Count':1,'ScannedCount':1,'LastEvaluatedKey':%s,'ConsumedCapacity':{'TableName':'games','CapacityUnits':%v,
+			'Table':{'CapacityUnits':%v},'LocalSecondaryIndexes':{'by-map':{'CapacityUnits':0.5}}}}`, want.item, last, float64(1+want.fetched)/2, float64(want.fetched)/2))
 	}
 	d.call("Query", `{`+annsGames+`,'IndexName':'by-score','Select':'COUNT','ReturnConsumedCapacity':'TOTAL'}`).
-		is(`{'Count':3,'ScannedCount':3,'ConsumedCapacity':{'TableName':'games','CapacityUnits':1}}`)
+		is(`{'Count':3,'ScannedCount':3,'ConsumedCapacity':{'TableName':'games','CapacityUnits':0.5}}`)
 }
 
 func TestWritesTellWhatTheirIndexesCost(t *testing.T) {

@@ -23,7 +23,7 @@ func TestAnItemsLife(t *testing.T) {
 	d.call("PutItem", putAnn).is(`{}`).has("X-Heatsink-Partition", "0000000000000001")
 	d.call("UpdateItem", payAnn).is(`{'Attributes':{'gold':{'N':'2'}}}`)
 	d.call("GetItem", `{`+ann+`,'ProjectionExpression':'gold','ReturnConsumedCapacity':'TOTAL'}`).
-		is(`{'Item':{'gold':{'N':'2'}},'ConsumedCapacity':{'TableName':'players','CapacityUnits':1}}`)
+		is(`{'Item':{'gold':{'N':'2'}},'ConsumedCapacity':{'TableName':'players','CapacityUnits':0.5}}`)
 	d.call("GetItem", ` { 'Key' : { 'pk' : { 'S' : 'ann' } } , 'ConsistentRead' : null , 'AttributesToGet' : [ 'silver' ] ,
 		'TableName' : 'arn:aws:dynamodb:eu-west-1:1:table/players' } `).is(`{'Item':{}}`)
 	d.call("DeleteItem", `{`+ann+`,'ConditionExpression':'attribute_not_exists(gold)','ReturnValuesOnConditionCheckFailure':'ALL_OLD'}`).

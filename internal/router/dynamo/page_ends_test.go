@@ -98,7 +98,7 @@ func TestAPageIsPaidForOnceAndEmptyPartitionsAddNothing(t *testing.T) {
 		}
 	})
 	d.call("Scan", `{'TableName':'bags','Select':'COUNT','ReturnConsumedCapacity':'TOTAL'}`).
-		is(`{'Count':3,'ScannedCount':3,'ConsumedCapacity':{'TableName':'bags','CapacityUnits':3}}`)
+		is(`{'Count':3,'ScannedCount':3,'ConsumedCapacity':{'TableName':'bags','CapacityUnits':1.5}}`)
 	d.call("Query", `{'TableName':'bags'`+ofKeyP0+`}`).mentions(`"Count":1`) // its one read pays
 	d.with(func() {
 		if !slices.Equal(payments, []uint32{3}) {

@@ -318,5 +318,7 @@ func (p *pager) putSummary() {
 	if p.state == pageFull {
 		p.putItem(`"LastEvaluatedKey":`, p.lastKey)
 	}
-	p.finish(p.page.Capacity, &p.table, priceOf(p.units(), p.page.Source.IndexUnits(p.units(), p.fetched)))
+	cost := priceOf(p.units(), p.page.Source.IndexUnits(p.units(), p.fetched))
+	cost.half = p.page.HalfPrice
+	p.finish(p.page.Capacity, &p.table, cost)
 }

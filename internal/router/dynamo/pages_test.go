@@ -166,7 +166,7 @@ func TestCount(t *testing.T) {
 	d := openDoor(t)
 	d.fill(1, 5, 0)
 	d.call("Scan", `{'TableName':'bags','Select':'COUNT','ReturnConsumedCapacity':'INDEXES','ScanFilter':{'odd':{'ComparisonOperator':'EQ','AttributeValueList':[{'BOOL':true}]}}}`).
-		is(`{'Count':2,'ScannedCount':5,'ConsumedCapacity':{'TableName':'bags','CapacityUnits':1,'Table':{'CapacityUnits':1}}}`)
+		is(`{'Count':2,'ScannedCount':5,'ConsumedCapacity':{'TableName':'bags','CapacityUnits':0.5,'Table':{'CapacityUnits':0.5}}}`)
 }
 
 // putWide stores an item of so many attributes.

@@ -88,6 +88,9 @@ var introduced = map[Level][]string{
 		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"Request.client", "Request.back_to_back",
 
+		// Half-price reads need none either: a leader of release 0.4 charges the whole price, which keeps every bound.
+		"Request.half_price",
+
 		// The escrow. A report's field needs no gate, since nothing of it is stored.
 		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot", "Deposit.base_id", "Deposit.base",
 

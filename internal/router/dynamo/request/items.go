@@ -34,11 +34,13 @@ func (p *Params) collectionMetrics() bool {
 // A Reading is what every kind of read says about how to read.
 type Reading struct {
 	Strong     bool
+	HalfPrice  bool // the client didn't ask for a strong read
 	Projection expr.Projection
 }
 
 func (e expressions) reading() Reading {
-	return Reading{Strong: e.boolean("ConsistentRead"), Projection: e.projection()}
+	strong := e.boolean("ConsistentRead")
+	return Reading{Strong: strong, HalfPrice: !strong, Projection: e.projection()}
 }
 
 // A Get is a GetItem.
@@ -61,7 +63,7 @@ func (p *Params) Get() (Get, error) {
 // Compile returns the request, without its hash, that reads an item.
 func (r Reading) Compile(schema item.Schema, attributes item.Item) (*wire.Request, error) {
 	key, err := schema.Key(attributes)
-	return &wire.Request{Kind: wire.Request_GET, Key: key, Strong: r.Strong, Units: 1}, cmp.Or(err, r.Projection.CheckKeyPaths(schema))
+	return &wire.Request{Kind: wire.Request_GET, Key: key, Strong: r.Strong, HalfPrice: r.HalfPrice, Units: 1}, cmp.Or(err, r.Projection.CheckKeyPaths(schema))
 }
 
 // A Write is a PutItem, an UpdateItem, a DeleteItem, or an action of a TransactWriteItems.

@@ -206,12 +206,12 @@ func (c *Cursor) Compile(taken, items, bytes uint32) (*wire.Request, error) {
 		Index: c.page.Source.through, LastHash: c.page.segment.Last, Limit: items, MaxBytes: bytes, Taken: taken,
 	}
 	body, err := read.MarshalVT()
-	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Body: body, Strong: c.page.Strong, Units: 1}, err
+	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Body: body, Strong: c.page.Strong, HalfPrice: c.page.HalfPrice, Units: 1}, err
 }
 
 // Payment returns the request that charges a page to the budget. The cursor is where the page began.
 func (c *Cursor) Payment(units uint32) *wire.Request {
-	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Units: units, PageStep: wire.PageStep_PAYMENT}
+	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Units: units, HalfPrice: c.page.HalfPrice, PageStep: wire.PageStep_PAYMENT}
 }
 
 // EndsAt reports whether a Query's key condition allows no key after this one. In an index, items can share a key.

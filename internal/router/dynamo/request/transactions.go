@@ -72,7 +72,7 @@ func (p *Params) TransactGet() (Transaction, error) {
 		either.require("Get")
 		t.readAction(either, "Get", func(inner *Params, a *Action) {
 			get, _ := inner.Get() // within has the error
-			get.Strong, a.Get = true, &get
+			get.Strong, get.HalfPrice, a.Get = true, false, &get
 		})
 	})
 	return t, p.finish()
