@@ -28,7 +28,7 @@ An *era* is a stretch in which the shards stay the same. Its ID is the version o
 A poll works in rounds, and is pure, so the simulation runs it ([`router/stream`](../internal/router/stream/poll.go)).
 
 - **When to tick.** Ticking only when nothing can be returned is cheaper, but then a consumer that polls each second gets a record one poll late. So a poll ticks whenever it holds a record back, at most once for each partition. Its goal is fixed after the first round, or a busy neighbour would call for ticks without end. A position from a client is never a goal.
-- **`TRIM_HORIZON`** starts at the latest trim mark of any partition. Starting at the earliest record would return a few that are about to go, and then fail as trimmed. The first version went on from each partition's own place when a mark turned up. A partition with an hour of rows below that mark would then never have got past it, within a poll's few rounds. Now the poll starts over from the mark.
+- **`TRIM_HORIZON`** starts at the latest trim mark of any partition. Starting at the earliest record would return a few that are about to go, and then fail as trimmed. The first version went on from each partition's own place when a mark turned up. A partition with an hour of rows below that mark would then never have got past it, within a poll's few rounds. Now the poll starts over from the mark, [or from before it](bugs/d700-a-reader-skips-records.md) if younger rows lie there.
 - **Iterators hold everything, and are signed** with the table's seed. So they need neither control nor a router's memory. They also have a checksum. Without it, damage to the table's name would be answered `ResourceNotFoundException`, which ends a shard silently.
 - **Event IDs** were first made from the item's hash. That would have told any reader where keys lie, which is secret. They use the row's home, which the sequence number shows anyway.
 
@@ -85,6 +85,6 @@ Six more pairs, at `15325f5b`, with a fifth of a core at each router:
 | In the calm | 1.10, 1.27, 1.27 | 0.85, 1.12, 1.13, 1.14, 1.21, 1.24 |
 | A busy shard's lag at p99, in ms | 62, 66, 179 | 57, 59, 75 |
 
-None of 173,000 bystanders was refused. **The guess was wrong**: a third of the records left the surge's ratio as it was, or worse. Other changes lie between the two builds too. The cause is still unknown, and the cut stays only because it came too late to take back and measure again.
+None of 173,000 bystanders was refused. **The guess was wrong**: a third of the records left the surge's ratio as it was, or worse. Other changes lie between the two builds too. The cause is still unknown. So the cut was taken back, and the manual has the first column's figures.
 
-The routers' 0.89 cores are over twice their two rations. So a poll costs more than the 100 µs that it is charged, or its waits do: each sleeps on a timer twice, and wakes a goroutine. That also makes the "30,000 records a second" beside the constant an estimate for one consumer of full pages, and no measurement. Next, run the consumers that follow apart from those that start over, to tell polls from bytes. If it is the polls, hold an empty one at its leader until there is a record, in place of asking 50 times a second.
+The routers' 0.89 cores are over twice their two rations. So a poll costs more than the 100 µs that it is charged, or its waits do: each sleeps on a timer twice, and wakes a goroutine. Next, run the consumers that follow apart from those that start over, to tell polls from bytes. If it is the polls, hold an empty one at its leader until there is a record, in place of asking 50 times a second.
