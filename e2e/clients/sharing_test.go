@@ -56,7 +56,7 @@ func (a application) sharesReads() {
 				})
 				if err == nil {
 					a.equal(out.Item, attributes{seat: item[seat]})
-					a.equal(*out.ConsumedCapacity.CapacityUnits, 2.0)
+					a.equal(*out.ConsumedCapacity.CapacityUnits, map[bool]float64{true: 2, false: 1}[i%4 < 2])
 					served.Add(1)
 				}
 			}
