@@ -77,32 +77,101 @@ func (m modelChecker) check(path string, value any, model reflect.Type) {
 
 // staysAsWarmOnDemand follows AWS's advice for an event: provision for it, and then switch to on-demand.
 func (a application) staysAsWarmOnDemand() {
-	const defaultBudget = 2000
 	name := new("event")
 	in := tableInput(*name, 100)
-	in.ProvisionedThroughput.WriteCapacityUnits, in.Tags = new(int64(5000)), []types.Tag{
+	in.ProvisionedThroughput.WriteCapacityUnits, in.Tags = new(int64(50_000)), []types.Tag{
 		{Key: new("heatsink:partitions"), Value: new("1")}, {Key: new("heatsink:reshape"), Value: new("off")},
 	}
 	_, err := a.db.CreateTable(a.ctx, in)
 	Check(a.t, err)
 	a.active(name)
-	update := func(in dynamodb.UpdateTableInput, reads, writes int64, shown *types.OnDemandThroughput) {
+	update := func(in dynamodb.UpdateTableInput, budget uint64, shown *types.OnDemandThroughput) {
 		a.t.Helper()
 		in.TableName = name
 		_, err := a.db.UpdateTable(a.ctx, &in)
 		Check(a.t, err)
 		table := a.active(name)
-		a.equal(table.WarmThroughput, &types.TableWarmThroughputDescription{ReadUnitsPerSecond: &reads, WriteUnitsPerSecond: &writes, Status: "ACTIVE"})
+		a.equal(table.WarmThroughput, &types.TableWarmThroughputDescription{ReadUnitsPerSecond: new(int64(100)), WriteUnitsPerSecond: new(int64(50_000)), Status: "ACTIVE"})
+		a.equal(a.budgets(*name), [2]uint64{40_000, budget})
 		a.equal(table.OnDemandThroughput, shown)
 	}
 	limit := func(writes int64) *types.OnDemandThroughput {
 		return &types.OnDemandThroughput{MaxWriteRequestUnits: &writes}
 	}
-	update(dynamodb.UpdateTableInput{BillingMode: "PAY_PER_REQUEST"}, defaultBudget, 5000, limit(5000))
-	update(dynamodb.UpdateTableInput{OnDemandThroughput: limit(3000)}, defaultBudget, 3000, limit(3000))
-	update(dynamodb.UpdateTableInput{OnDemandThroughput: limit(-1)}, defaultBudget, 3000, limit(3000))
-	update(dynamodb.UpdateTableInput{OnDemandThroughput: limit(50)}, defaultBudget, 50, limit(50))
-	update(dynamodb.UpdateTableInput{OnDemandThroughput: limit(-1)}, defaultBudget, defaultBudget, nil)
+	update(dynamodb.UpdateTableInput{BillingMode: "PAY_PER_REQUEST"}, 50_000, nil)
+	update(dynamodb.UpdateTableInput{OnDemandThroughput: limit(70_000)}, 70_000, limit(70_000))
+	update(dynamodb.UpdateTableInput{OnDemandThroughput: limit(-1)}, 70_000, limit(70_000))
+	update(dynamodb.UpdateTableInput{OnDemandThroughput: limit(50)}, 50, limit(50))
+	update(dynamodb.UpdateTableInput{OnDemandThroughput: limit(-1)}, 50_000, nil)
+}
+
+// budgets returns those that are in force, which DescribeTable doesn't show for every table.
+func (a application) budgets(name string) [2]uint64 {
+	var list struct {
+		Tables []struct {
+			Name                    string
+			ReadBudget, WriteBudget uint64
+		}
+	}
+	Check(a.t, a.operator.Call(a.ctx, client.Heatsink+"DescribeTables", Fields{}, &list))
+	for _, t := range list.Tables {
+		if t.Name == name {
+			return [2]uint64{t.ReadBudget, t.WriteBudget}
+		}
+	}
+	return [2]uint64{}
+}
+
+// warmsUp has a table and its index split before their load comes, in either billing mode. The ceiling is 500.
+func (a application) warmsUp() {
+	warm := func(reads, writes int64) *types.WarmThroughput {
+		return &types.WarmThroughput{ReadUnitsPerSecond: &reads, WriteUnitsPerSecond: &writes}
+	}
+	has := func(name string, reads, writes int64, partitions, ofIndex int) {
+		a.t.Helper()
+		var table *types.TableDescription
+		a.await("it is warm", func() bool {
+			table = a.active(&name)
+			return table.WarmThroughput.Status == "ACTIVE" && table.GlobalSecondaryIndexes[0].WarmThroughput.Status == "ACTIVE"
+		})
+		a.equal([]int64{*table.WarmThroughput.ReadUnitsPerSecond, *table.WarmThroughput.WriteUnitsPerSecond}, []int64{reads, writes})
+		var own, index struct{ Partitions []any }
+		Check(a.t, a.operator.Call(a.ctx, client.Heatsink+"DescribePartitions", Fields{"TableName": name}, &own))
+		Check(a.t, a.operator.Call(a.ctx, client.Heatsink+"DescribePartitions", Fields{"TableName": name, "IndexName": "by-slot"}, &index))
+		a.equal([]int{len(own.Partitions), len(index.Partitions)}, []int{partitions, ofIndex})
+	}
+	update := func(name string, in dynamodb.UpdateTableInput) error {
+		in.TableName = &name
+		_, err := a.db.UpdateTable(a.ctx, &in)
+		return err
+	}
+	for _, name := range []string{"warm-on-demand", "warm-provisioned"} {
+		in := tableInput(name, 10)
+		in.GlobalSecondaryIndexes = []types.GlobalSecondaryIndex{{
+			IndexName: new("by-slot"), KeySchema: []types.KeySchemaElement{{AttributeName: new("sk"), KeyType: "HASH"}},
+			Projection: &types.Projection{ProjectionType: "ALL"}, ProvisionedThroughput: in.ProvisionedThroughput,
+		}}
+		reads, writes, inherited := int64(10), int64(10), 1
+		if name == "warm-on-demand" {
+			in.BillingMode, in.ProvisionedThroughput, in.GlobalSecondaryIndexes[0].ProvisionedThroughput = "PAY_PER_REQUEST", nil, nil
+			reads, writes, inherited = 12_000, 4000, 2
+		}
+		_, err := a.db.CreateTable(a.ctx, in)
+		Check(a.t, err)
+		has(name, reads, writes, 1, 1)
+		Check(a.t, update(name, dynamodb.UpdateTableInput{WarmThroughput: warm(400, 100)}))
+		has(name, 400, 100, 2, inherited)
+		Check(a.t, update(name, dynamodb.UpdateTableInput{
+			WarmThroughput:              &types.WarmThroughput{WriteUnitsPerSecond: new(int64(600))},
+			GlobalSecondaryIndexUpdates: []types.GlobalSecondaryIndexUpdate{{Update: &types.UpdateGlobalSecondaryIndexAction{IndexName: new("by-slot"), WarmThroughput: warm(400, 600)}}},
+		}))
+		has(name, 400, 600, 4, 4)
+		for problem, asked := range map[string]*types.WarmThroughput{"ValidationException": warm(0, 1), "LimitExceededException": warm(1e9, 1)} {
+			if err := update(name, dynamodb.UpdateTableInput{WarmThroughput: asked}); err == nil || !strings.Contains(err.Error(), problem) {
+				a.t.Errorf("a warm throughput of %d reads got %v, want a %s", *asked.ReadUnitsPerSecond, err, problem)
+			}
+		}
+	}
 }
 
 // getsTheModelsErrors asks for what isn't there. The calls about backups have error types of their own.

@@ -33,6 +33,7 @@ func TestTheSDKForGo(t *testing.T) {
 	for name, test := range map[string]func(application){
 		"tables":       application.managesTables,
 		"on demand":    application.staysAsWarmOnDemand,
+		"warming":      application.warmsUp,
 		"errors":       application.getsTheModelsErrors,
 		"items":        application.keepsEveryType,
 		"paging":       application.pagesAcrossSplits,

@@ -57,8 +57,8 @@ type Config struct {
 // Run runs a control process until the context ends.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
-	if cfg.Ceiling == 0 || cfg.DefaultBudget == 0 || cfg.SplitBytes == 0 {
-		return errors.New("--ceiling, --default-budget and --split-bytes must be at least 1")
+	if cfg.Ceiling == 0 || cfg.SplitBytes == 0 {
+		return errors.New("--ceiling and --split-bytes must be at least 1")
 	}
 	if err := cfg.Schedule.Check(cfg.Backups); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
 )
 
 // units are a second's reads and writes.
@@ -36,9 +37,36 @@ func (b budgets) billing() billing {
 	return billing{true, units{cmp.Or(b.OnDemandThroughput.MaxReadRequestUnits, noLimit), cmp.Or(b.OnDemandThroughput.MaxWriteRequestUnits, noLimit)}}
 }
 
-// warm is what can be served at once. Heatsink gives the budgets that are in force.
+// warm is what can be served at once. For DynamoDB that is the most that the table has ever needed, or been given.
 func (b budgets) warm() units {
 	return units{b.WarmThroughput.ReadUnitsPerSecond, b.WarmThroughput.WriteUnitsPerSecond}
+}
+
+// sure is the budgets that a table of this cluster has at least. Without a limit it may have more than it is warm for.
+func (b budgets) sure() units {
+	sure := b.billing().Units
+	for side, n := range sure {
+		if n == noLimit {
+			sure[side] = b.warm()[side]
+		}
+	}
+	return sure
+}
+
+// provisionForPeak raises provisioned budgets to the warm throughput. The present ones may be what auto scaling has
+// left for the night, and rely on saved-up capacity. There is neither here, and a budget that isn't used costs only partitions.
+func (b *budgets) provisionForPeak() {
+	if t := &b.ProvisionedThroughput; !b.billing().OnDemand {
+		t.ReadCapacityUnits, t.WriteCapacityUnits = max(t.ReadCapacityUnits, b.warm()[reads]), max(t.WriteCapacityUnits, b.warm()[writes])
+	}
+}
+
+// askForWarmth adds the warm throughput of an on-demand table or index to its creation, if a new one can't serve that anyway.
+func (b budgets) askForWarmth(in object) object {
+	if warm := b.warm(); b.billing().OnDemand && (warm[reads] > wire.NewTableReads || warm[writes] > wire.NewTableWrites) {
+		in["WarmThroughput"] = object{"ReadUnitsPerSecond": max(warm[reads], 1), "WriteUnitsPerSecond": max(warm[writes], 1)}
+	}
+	return in
 }
 
 // request returns an UpdateTable, or the start of a CreateTable.
@@ -74,7 +102,7 @@ type budgeted struct {
 	set         func(context.Context, billing) (budgets, error)
 }
 
-// least is what one that has no limit must be able to serve in the end. Without it, a busy table would get the cluster's default.
+// least is what one that has no limit must be able to serve in the end. The cluster's default may have been set lower.
 func (b *budgeted) least(side int) int64 {
 	if b.source.billing().Units[side] != noLimit {
 		return 0
@@ -104,10 +132,10 @@ func (b *budgeted) change(ctx context.Context, next func(side int, now int64) in
 	return nil
 }
 
-// raise lowers no budget that is in force.
+// raise lowers no budget that is sure.
 func (b *budgeted) raise(ctx context.Context, to units) error {
 	return b.change(ctx, func(side int, now int64) int64 {
-		if wanted := max(to[side], b.least(side)); wanted > b.now.warm()[side] {
+		if wanted := max(to[side], b.least(side)); wanted > b.now.sure()[side] {
 			return wanted
 		}
 		return now

@@ -211,13 +211,15 @@ type Outcome struct {
 	Items                   int64
 	Expiring                int64 // of those, how many were too near their expiry to be verified
 	ReadBudget, WriteBudget int64
+	OrMore                  bool     // it is on demand, and a budget has no limit of its own
 	Earlier                 bool     // an earlier run had finished it, so this one wrote nothing
 	Lost                    []string `json:"-"` // what the cluster turned out not to take
 }
 
 func (d *destination) outcome() Outcome {
-	budget := d.table.warm()
-	return Outcome{d.Name, d.saved.Items, d.saved.Expiring, budget[reads], budget[writes], d.stage == ended, d.rejected}
+	budget := d.table.sure()
+	limits := d.table.billing().Units
+	return Outcome{d.Name, d.saved.Items, d.saved.Expiring, budget[reads], budget[writes], slices.Contains(limits[:], noLimit), d.stage == ended, d.rejected}
 }
 
 // explainRejection is for the error of a write. The table may repeat a rejection under the same request ID, even once its cause is gone.

@@ -156,10 +156,11 @@ func TestACopyEndsWithItsSourcesCapacityWhereverItIsKilled(t *testing.T) {
 	}
 	const small, none = `"ProvisionedThroughput":{"ReadCapacityUnits":5,"WriteCapacityUnits":7}`, noLimit
 	for members, want := range map[string][]units{
-		warm(120_000, 40_000) + "," + globals(indexOn("by-cup", ","+warm(120_000, 50_000), "cup")):  {{120_000, 40_000}, {none, 50_000}},
-		warm(12_000, 1000) + "," + globals(indexOn("by-cup", ","+warm(12_000, 1000), "cup")):        {{12_000, none}, {none, none}},
-		`"OnDemandThroughput":{"MaxWriteRequestUnits":90},` + globals(indexOn("by-cup", "", "cup")): {{none, 90}, {none, none}},
-		small + "," + globals(indexOn("by-cup", ","+small, "cup")):                                  {{5, 7}, {5, 7}},
+		warm(120_000, 40_000) + "," + globals(indexOn("by-cup", ","+warm(120_000, 50_000), "cup")):  {{none, none}, {none, none}, {120_000, 40_000}, {120_000, 50_000}},
+		warm(12_000, 1000) + "," + globals(indexOn("by-cup", ","+warm(12_000, 1000), "cup")):        {{12_000, none}, {none, none}, {12_000, 2000}, {12_000, 2000}}, // the default here is lower
+		`"OnDemandThroughput":{"MaxWriteRequestUnits":90},` + globals(indexOn("by-cup", "", "cup")): {{none, 90}, {none, none}, {2000, 90}, {2000, 2000}},
+		small + "," + globals(indexOn("by-cup", ","+small, "cup")):                                  {{5, 7}, {5, 7}, {5, 7}, {5, 7}},
+		small + "," + warm(900, 3) + "," + globals(indexOn("by-cup", ","+small+","+warm(5, 80), "cup")): {{900, 7}, {5, 80}, {900, 7}, {5, 80}},
 	} {
 		for changes, killed := 0, true; killed; changes++ {
 			c := newCopier(t, sourceOf(t, members, many()...))
@@ -177,8 +178,9 @@ func TestACopyEndsWithItsSourcesCapacityWhereverItIsKilled(t *testing.T) {
 				c.folder, c.budget = t.TempDir(), 2050
 			}
 			c.succeeds()
-			if got := []units{c.to.table.billing().Units, c.to.table.globalIndex("by-cup").billing().Units}; !reflect.DeepEqual(got, want) {
-				t.Errorf("%s, killed after %d changes: the budgets are %v, want %v", members, changes, got, want)
+			table, index := c.to.table, c.to.table.globalIndex("by-cup")
+			if got := []units{table.billing().Units, index.billing().Units, table.warm(), index.warm()}; !reflect.DeepEqual(got, want) {
+				t.Errorf("%s, killed after %d changes: the budgets and the warm throughputs are %v, want %v", members, changes, got, want)
 			}
 		}
 	}
@@ -190,7 +192,7 @@ func TestABudgetThatAnOperatorSetsMeanwhileStays(t *testing.T) {
 	c.isKilledAt("PutItem")
 	set := c.to.table.budgets
 	set.ProvisionedThroughput.WriteCapacityUnits = 800
-	c.to.table.setBudgets(set, units{})
+	c.to.table.setBudgets(set, units{}, units{})
 	c.folder = t.TempDir()
 	if o := c.succeeds(); o.ReadBudget != 5 || o.WriteBudget != 800 {
 		t.Errorf("it ended with %+v", o)

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"sync"
 
 	"heatsink/internal/cli/client"
+	"heatsink/internal/rpc/wire"
 )
 
 const defaultBudget = 2000
@@ -28,6 +30,7 @@ type fakeCluster struct {
 
 type fakeTable struct {
 	description
+	warmFor map[string]units // as set, by index
 	tags      map[string]string
 	expiresBy string
 	items     map[string]string // by key
@@ -169,14 +172,16 @@ func (f *fakeCluster) serve(c fakeCall, flaky bool) ([]byte, error) {
 
 func (f *fakeCluster) create(d description) {
 	d.TableID, d.TableStatus = rand.Text(), "ACTIVE"
-	d.setBudgets(d.budgets, units{defaultBudget, defaultBudget})
-	f.table = &fakeTable{description: d, tags: map[string]string{}, items: map[string]string{}, records: map[[2]string]*record{}}
+	warm := d.warm()
+	d.setBudgets(d.budgets, units{defaultBudget, defaultBudget}, warm)
+	f.table = &fakeTable{description: d, warmFor: map[string]units{"": warm}, tags: map[string]string{}, items: map[string]string{}, records: map[[2]string]*record{}}
 }
 
 // setBudgets keeps a limit that is above the usual budget, if it is merely removed.
-func (b *budgets) setBudgets(asked budgets, usual units) {
+func (b *budgets) setBudgets(asked budgets, usual, warm units) {
 	was, next := b.billing().Units, asked.billing()
 	for side, n := range next.Units {
+		usual[side] = max(usual[side], warm[side])
 		if n == noLimit && was[side] > usual[side] {
 			next.Units[side] = was[side]
 		}
@@ -191,6 +196,9 @@ func (b *budgets) setBudgets(asked budgets, usual units) {
 		if n != noLimit {
 			usual[side] = n
 		}
+		if next.OnDemand {
+			usual[side] = cmp.Or(warm[side], min(usual[side], units{wire.NewTableReads, wire.NewTableWrites}[side]))
+		}
 	}
 	b.WarmThroughput.ReadUnitsPerSecond, b.WarmThroughput.WriteUnitsPerSecond = usual[reads], usual[writes]
 }
@@ -201,17 +209,17 @@ func (t *fakeTable) change(in fakeRequest) {
 	}
 	maps.DeleteFunc(t.tags, func(key, _ string) bool { return slices.Contains(in.TagKeys, key) })
 	if in.BillingMode != "" {
-		t.setBudgets(in.budgets, units{defaultBudget, defaultBudget})
+		t.setBudgets(in.budgets, units{defaultBudget, defaultBudget}, t.warmFor[""])
 	}
 	if name := in.TimeToLiveSpecification.AttributeName; name != "" {
 		t.expiresBy = name
 	}
 	for _, u := range in.GlobalSecondaryIndexUpdates {
 		if u.Create != nil {
-			u.Update, u.Create.IndexStatus = u.Create, "ACTIVE"
+			u.Update, u.Create.IndexStatus, t.warmFor[u.Create.IndexName] = u.Create, "ACTIVE", u.Create.warm()
 			t.GlobalSecondaryIndexes, t.AttributeDefinitions = append(t.GlobalSecondaryIndexes, *u.Create), append(t.AttributeDefinitions, in.AttributeDefinitions...)
 		}
-		t.globalIndex(u.Update.IndexName).setBudgets(u.Update.budgets, t.warm())
+		t.globalIndex(u.Update.IndexName).setBudgets(u.Update.budgets, t.sure(), t.warmFor[u.Update.IndexName])
 	}
 }
 

@@ -26,7 +26,7 @@ func (d *destination) addIndex(ctx context.Context, g globalIndex) error {
 		raised := g.billing()
 		if raised.OnDemand != d.table.billing().OnDemand { // an operator has changed the table's mode
 			raised = d.table.billing()
-		} else if own := raised.Units[writes]; d.fill > own && (own != noLimit || d.fill > d.table.warm()[writes]) { // without a limit it has the table's budget
+		} else if own := raised.Units[writes]; d.fill > own && (own != noLimit || d.fill > d.table.sure()[writes]) { // without a limit it has the table's budget
 			raised.Units[writes] = d.fill
 		}
 		found, err = d.changeIndex(ctx, g, "Create", g.creation(raised))

@@ -128,15 +128,8 @@ func planFrom(name string, text json.RawMessage) (*Plan, error) {
 	default:
 		p.lose(true, "the billing mode %q", mode)
 	}
-	p.loseWarmth("its", d.budgets)
+	d.provisionForPeak()
 	return p, p.chooseIndexes()
-}
-
-// loseWarmth names capacity that a provisioned table or index has had, beyond the budgets that it has now.
-func (p *Plan) loseWarmth(whose string, b budgets) {
-	own, warm := b.billing(), b.warm()
-	p.lose(!own.OnDemand && (warm[reads] > own.Units[reads] || warm[writes] > own.Units[writes]),
-		"%s warm throughput of %d reads and %d writes a second: the budgets will be the provisioned %d and %d", whose, warm[reads], warm[writes], own.Units[reads], own.Units[writes])
 }
 
 // chooseIndexes keeps those that a cluster takes. One that it turned down only after the items had been written would cost the whole import.
@@ -152,7 +145,7 @@ func (p *Plan) chooseIndexes() error {
 	if _, err := p.build(); err != nil {
 		return fmt.Errorf("no such table can be made here: %w", err)
 	}
-	keeps := func(last indexDefinition, before description) bool {
+	keeps := func(last indexDefinition, before description) {
 		_, err := p.build()
 		if err != nil && len(last.KeySchema) > 2 {
 			err = errors.New("its key has more than two attributes") // which the cluster says at length
@@ -160,7 +153,6 @@ func (p *Plan) chooseIndexes() error {
 		if p.lose(err != nil, "the index %q (%v)", last.IndexName, err); err != nil {
 			*d = before
 		}
-		return err == nil
 	}
 	for _, l := range locals {
 		before := *d
@@ -175,16 +167,16 @@ func (p *Plan) chooseIndexes() error {
 			g.ProvisionedThroughput = d.ProvisionedThroughput
 		}
 		before := *d
-		if d.GlobalSecondaryIndexes = append(d.GlobalSecondaryIndexes, g); keeps(g.indexDefinition, before) {
-			p.loseWarmth(fmt.Sprintf("the index %q's", g.IndexName), g.budgets)
-		}
+		g.provisionForPeak()
+		d.GlobalSecondaryIndexes = append(d.GlobalSecondaryIndexes, g)
+		keeps(g.indexDefinition, before)
 	}
 	return nil
 }
 
 // creation returns a CreateTable, with those of the global indexes that are given.
 func (p *Plan) creation(globals []globalIndex) object {
-	in, s := p.description.billing().request(p.Name), p.description.schema
+	in, s := p.description.askForWarmth(p.description.billing().request(p.Name)), p.description.schema
 	keys := s.KeySchema
 	for _, l := range s.LocalSecondaryIndexes {
 		in["LocalSecondaryIndexes"], keys = s.LocalSecondaryIndexes, slices.Concat(keys, l.KeySchema)
@@ -200,7 +192,7 @@ func (p *Plan) creation(globals []globalIndex) object {
 }
 
 func (g globalIndex) creation(b billing) object {
-	return b.throughput(object{"IndexName": g.IndexName, "KeySchema": g.KeySchema, "Projection": g.Projection})
+	return g.askForWarmth(b.throughput(object{"IndexName": g.IndexName, "KeySchema": g.KeySchema, "Projection": g.Projection}))
 }
 
 // build judges the finished table as a cluster would.

@@ -46,7 +46,7 @@ func TestWhateverIsDescribedIsPlannedOrNamed(t *testing.T) {
 		{globals(strings.Replace(indexOn("by-cup", "", "cup"), "ALL", "SOME", 1)), `the index "by-cup"`, 0},
 		{`"LocalSecondaryIndexes":[` + indexOn("by-cup", "", "pk", "cup", "zone") + `]`, `the index "by-cup"`, 0},
 		{globals(many...), fmt.Sprintf(`the index "index%d"`, index.MaxGlobal), index.MaxGlobal},
-		{`"ProvisionedThroughput":{"ReadCapacityUnits":5,"WriteCapacityUnits":5},"WarmThroughput":{"ReadUnitsPerSecond":900,"WriteUnitsPerSecond":5}`, "900 reads", 0},
+		{`"ProvisionedThroughput":{"ReadCapacityUnits":5,"WriteCapacityUnits":5},"WarmThroughput":{"ReadUnitsPerSecond":900,"WriteUnitsPerSecond":5}`, "", 0},
 		{`"TableName":"a","TableId":"b","ItemCount":3,"CreationDateTime":"2026-01-01T00:00:00Z","VectorIndexes":[],"NewProtection":false,"RestoreSummary":{"SourceTableArn":"c"},
 		  "ProvisionedThroughput":{"NumberOfDecreasesToday":1},"WarmThroughput":{"ReadUnitsPerSecond":9,"Status":"ACTIVE"},` + globals(indexOn("by-cup", `,"IndexArn":"d"`, "cup")), "", 1},
 	} {

@@ -106,6 +106,9 @@ func (c *Import) loadExport(ctx context.Context, table, folder string) error {
 }
 
 func budgetsInWords(o importer.Outcome) string {
+	if o.OrMore {
+		return fmt.Sprintf("It is on demand, with budgets of at least %d reads and %d writes a second.", o.ReadBudget, o.WriteBudget)
+	}
 	return fmt.Sprintf("Its budgets are %d reads and %d writes a second.", o.ReadBudget, o.WriteBudget)
 }
 

@@ -24,7 +24,7 @@ const (
 // Policy holds the flags of control that decide things. Every control process should have the same.
 type Policy struct {
 	Ceiling       uint64        `default:"10000" help:"Hard limit of one partition, in units a second, reads and writes together."`
-	DefaultBudget uint64        `default:"2000" help:"Read budget and write budget, in units a second, of a PAY_PER_REQUEST table that names none."`
+	DefaultBudget uint64        `placeholder:"N" help:"Read budget and write budget, in units a second, of a PAY_PER_REQUEST table that names none (default: 40000)."`
 	SplitBytes    uint64        `default:"1073741824" help:"Size at which a partition splits."`
 	Grace         time.Duration `placeholder:"TIME" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere (default: as long as the rebuild would take, from 20s to 30m)."`
 	MergeAfter    time.Duration `default:"5m" help:"How long partitions that were split for heat stay apart once they have cooled."`
@@ -88,6 +88,7 @@ type Controller struct {
 	preparations  *preparations
 	streams       *streams
 	enlargements  *enlargements
+	onDemand      *onDemand
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
@@ -146,6 +147,7 @@ func newController(cfg Config) *Controller {
 		merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
 	}
 	s.enlargements = &enlargements{byTable: map[*table]*enlargement{}, tables: s.tables, placement: s.placement, take: s.takeStep}
+	s.onDemand = &onDemand{old: map[*table]struct{}{}, policy: cfg.Policy, levels: s.Levels, tables: s.tables, lifecycle: s.lifecycle, reconsider: s.reconsider}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, streams: s.streams, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
@@ -237,6 +239,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.Escrow.review(now)
 	s.indexes.review(now)
 	s.streams.review(now)
+	s.onDemand.review()
 	s.leftovers.review(now)
 	s.Limits.review(now)
 	s.recordOutages(now)
@@ -269,6 +272,7 @@ func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
 	s.enlargements.consider(t)
+	s.onDemand.consider(t)
 	s.streams.consider(t)
 	s.indexes.consider(t)
 }

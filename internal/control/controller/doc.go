@@ -44,6 +44,7 @@
 //   - preparations: the events that owners have announced, and the next step toward spreading their keys.
 //   - streams: the tables that have streams, whose eras it begins and forgets.
 //   - enlargements: the tables whose budgets have been raised, until their new partitions have been spread over the nodes.
+//   - onDemand: the on-demand tables of release 0.4, until the upgrade lets them take the rules of this one.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
 //
 // Backups, in backup*.go.

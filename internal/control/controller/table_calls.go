@@ -78,6 +78,9 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	for _, g := range meta.GlobalIndexes {
 		s.indexes.conceive(g, meta.Restore != nil)
 	}
+	if err := s.onDemand.carryOver(now, nil, meta); err != nil {
+		return nil, err
+	}
 	if err := s.mayCreate(now, meta); err != nil {
 		return nil, err
 	}
@@ -93,6 +96,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
 	s.streams.consider(t)
+	s.onDemand.consider(t)
 	return s.tables.describe(t), nil
 }
 
@@ -109,7 +113,9 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if err != nil {
 		return nil, err
 	}
-	restored.Billing = s.cfg.noLower(backup.Table.Billing, restored.Billing)
+	if err := s.onDemand.carryOver(now, backup.Table, restored); err != nil {
+		return nil, err
+	}
 	table, err := s.CreateTable(now, call, wallMs, restored)
 	if err != nil {
 		return nil, err
@@ -160,8 +166,10 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 		return nil, invalid("the tag %s can be set only when a table is created", partitionsTag)
 	}
 	apply(update, meta)
-	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
-	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta), requireForImport(now, s.Levels, meta)); err != nil {
+	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.onDemand.carryOver(now, t.Table, meta)); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(s.cfg.check(meta), requireForImport(now, s.Levels, meta)); err != nil {
 		return nil, err
 	}
 	if err := s.streams.apply(now, update.Stream, t, meta); err != nil {
@@ -227,6 +235,10 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	}
 	found := s.tables.describe(t)
 	found.Preparation, found.Spread = t.Table.Preparation, s.preparations.describe(t)
+	found.Warming = s.enlargements.warming(t)
+	for _, g := range found.GlobalIndexes {
+		g.State.Warming = s.enlargements.warming(s.tables.byID[g.Table])
+	}
 	if found.Restore != nil {
 		found.Restore.Problem = latecopy.WhyReadOnly(found, s.date())
 	}

@@ -14,7 +14,8 @@ const maxReclaims = 16
 
 // splitLimit is the most partitions that splits for heat may leave a table with.
 func splitLimit(settings *wire.Settings, bytes int64) int {
-	needed := min(split.InitialPartitions(settings, 1), MaxPartitions)
+	spent := &wire.Settings{ReadBudget: settings.ReadBudget, WriteBudget: settings.WriteBudget, Ceiling: settings.Ceiling} // on demand, only such splits make room for the budgets
+	needed := min(max(split.InitialPartitions(settings, 1), split.InitialPartitions(spent, 1)), MaxPartitions)
 	return 1000 + 4*max(needed, int(uint64(max(bytes, 0))/settings.SplitBytes)+1)
 }
 

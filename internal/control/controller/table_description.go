@@ -54,7 +54,7 @@ func wellFormed(settings *wire.Settings, meta *wire.Table, id uint64) bool {
 	return meta.GetId() == id && wellNamed(meta) && !slices.ContainsFunc(meta.GlobalIndexes, malformedIndex) &&
 		!slices.ContainsFunc(meta.Streams.GetAll(), malformedStream) && meta.PartitionKey != nil && meta.Billing != nil &&
 		settings.Version < maxVersion && settings.Ceiling > 0 && settings.SplitBytes > 0 &&
-		max(settings.ReadBudget, settings.WriteBudget) <= maxBudget && (meta.Restore != nil || !settings.Restoring)
+		max(settings.ReadBudget, settings.WriteBudget, settings.Warm.GetReads(), settings.Warm.GetWrites()) <= maxBudget && (meta.Restore != nil || !settings.Restoring)
 }
 
 func malformedStream(s *wire.Stream) bool {

@@ -18,7 +18,7 @@ const (
 	leastSliceOfCeiling = 1.0 / 8
 )
 
-// enlargements spread a table whose budget has been raised. Its new partitions begin on the nodes of those that they were split from, and
+// enlargements spread a table whose budget or warm throughput has been raised. Its new partitions begin on the nodes of those that they were split from, and
 // weigh too little there for balancing to part them before their load comes. A new controller looks at every table, and so carries on.
 type enlargements struct {
 	byTable map[*table]*enlargement
@@ -75,10 +75,28 @@ func (es *enlargements) review(now time.Duration) {
 	}
 }
 
+// warming reports whether a table that has a warm throughput has yet to be split for it, or is being spread.
+func (es *enlargements) warming(t *table) bool {
+	if t == nil || t.Table.Billing.GetWarm().Sum() == 0 {
+		return false
+	}
+	for p := range t.all() {
+		if p.isPlaceholder() || split.EventualPartitions(t.Settings, p.span.Share()) > 1 {
+			return true
+		}
+	}
+	e := es.byTable[t]
+	if e == nil || e.restUntil > 0 { // it is as even as the nodes allow
+		return false
+	}
+	ids, _ := t.budgeted()
+	return e.crowded || es.placement.Crowded(ids)
+}
+
 // budgeted returns the partitions that are there for the table's budget, and whether all have been made and heard of.
 // It leaves out those that a preparation spreads.
 func (t *table) budgeted() (ids []placement.ID, known bool) {
-	prepared, budgets := t.holders(), float64(t.Settings.ReadBudget+t.Settings.WriteBudget)
+	prepared, budgets := t.holders(), float64(split.Provision(t.Settings))
 	known = true
 	for p := range t.all() {
 		share := p.span.Share()

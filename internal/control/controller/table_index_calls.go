@@ -50,13 +50,13 @@ func (gs *globalIndexes) apply(update *wire.TableUpdate, meta *wire.Table) error
 		case g.Stage == wire.GlobalIndex_DROPPING || !g.Billing.EqualVT(resize.Was):
 			return status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: another call has just changed or deleted index %s. This call had no effect", resize.Name)
 		default:
-			g.Billing = gs.policy.noLowerIndex(g.Billing, resize.Billing, meta.Billing)
+			g.Billing = resize.Billing
 		}
 	}
 	prepared := &wire.Table{GlobalIndexes: update.GlobalIndexes.GetPrepare()}
 	for _, g := range meta.GlobalIndexes {
 		if meta.Billing.GetPayPerRequest() && !g.Billing.PayPerRequest {
-			g.Billing = gs.policy.noLower(g.Billing, &wire.Billing{PayPerRequest: true})
+			g.Billing = &wire.Billing{PayPerRequest: true, Warm: g.Billing.Warm}
 		}
 		if update.Preparation != nil {
 			g.PreparedHashes = prepared.GlobalIndex(g.Definition.Name).GetPreparedHashes()
@@ -114,7 +114,7 @@ func (gs *globalIndexes) newHidden(owner *wire.Table, g *wire.GlobalIndex) *tabl
 // inherited returns a hidden table's description with all that follows from its owner's: the budgets, Heatsink's own tags and the announced event.
 func (gs *globalIndexes) inherited(hidden, owner *wire.Table, g *wire.GlobalIndex) *wire.Table {
 	meta := hidden.CloneVT()
-	meta.Billing = gs.policy.noLower(owner.Billing, g.Billing) // an index with no limit of its own must not hold its table back
+	meta.Billing = gs.policy.ofIndex(owner.Billing, g.Billing)
 	meta.Tags, meta.Preparation = ownTags(owner), owner.Preparation.CloneVT()
 	if event := meta.Preparation; event != nil {
 		if event.Hashes = g.PreparedHashes; g.Definition.PartitionKey.Type != owner.PartitionKey.Type {

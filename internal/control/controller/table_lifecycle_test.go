@@ -44,7 +44,7 @@ func TestWhatATableMayAskFor(t *testing.T) {
 	}{
 		{spec("small", 1), codes.OK, 1},
 		{spec("small", 1), codes.AlreadyExists, 0},
-		{onDemand, codes.OK, 16},
+		{onDemand, codes.OK, 1},
 		{spec("tagged", 1, partitionsTag, "7"), codes.OK, 7},
 		{spec("unlimited", 1e9, partitionsTag, "2", reshapeTag, "off"), codes.OK, 2},
 		{spec("absurd", 1e9), codes.ResourceExhausted, 0},

@@ -150,7 +150,7 @@ func (l *Limits) allow(id string, before, after *wire.Usage) error {
 // Usage goes by the map, which is a second behind the nodes, and pieces that split again come to more than one split of the whole would.
 func (l *Limits) awaitSplits(id string, t *table, next *wire.Settings) error {
 	last := t.Settings
-	same := next.ReadBudget+next.WriteBudget == last.ReadBudget+last.WriteBudget && next.ReshapeOff == last.ReshapeOff
+	same := split.Provision(next) == split.Provision(last) && next.ReshapeOff == last.ReshapeOff
 	if i := l.keys.index(id); same || i < 0 || l.keys.record.Keys[i].Limits.GetPartitions() == 0 {
 		return nil
 	}

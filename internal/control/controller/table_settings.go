@@ -61,9 +61,11 @@ func invalid(format string, args ...any) error {
 
 // settings returns what the table's nodes must act on.
 func (p Policy) settings(t *wire.Table) *wire.Settings {
+	budgets := p.budgets(t.Billing)
 	return &wire.Settings{
-		ReadBudget:    cmp.Or(t.Billing.ReadUnits, p.DefaultBudget),
-		WriteBudget:   cmp.Or(t.Billing.WriteUnits, p.DefaultBudget),
+		ReadBudget:    budgets.Reads,
+		WriteBudget:   budgets.Writes,
+		Warm:          warmth(t.Billing),
 		Ceiling:       p.Ceiling,
 		ReshapeOff:    t.Tags[reshapeTag] == "off",
 		ShareReads:    t.Tags[shareReadsTag] == "on",
@@ -96,8 +98,8 @@ func (p Policy) check(t *wire.Table) error {
 		return invalid("a table needs a partition key")
 	case b == nil || !b.PayPerRequest && (b.ReadUnits == 0 || b.WriteUnits == 0):
 		return invalid("a PROVISIONED table needs ReadCapacityUnits and WriteCapacityUnits of at least 1")
-	case max(b.ReadUnits, b.WriteUnits) > maxBudget:
-		return status.Errorf(codes.ResourceExhausted, "a budget may be at most %d units a second", maxBudget)
+	case max(b.ReadUnits, b.WriteUnits, b.Warm.GetReads(), b.Warm.GetWrites()) > maxBudget:
+		return status.Errorf(codes.ResourceExhausted, "a budget or a warm throughput may be at most %d units a second", maxBudget)
 	case max(importTags(t), len(t.Tags)-importTags(t)) > maxTags: // an import's leave room for all that its source has
 		return invalid("a table may have at most %d tags", maxTags)
 	}
@@ -108,9 +110,13 @@ func (p Policy) check(t *wire.Table) error {
 	}
 	settings := p.settings(t)
 	if needed := split.InitialPartitions(settings, 1); needed > MaxPartitions && (!settings.ReshapeOff || t.Tags[partitionsTag] == "") {
+		what, units := "budgets", p.budgets(t.Billing)
+		if settings.Warm != nil {
+			what, units = "warm throughputs", settings.Warm
+		}
 		return status.Errorf(codes.ResourceExhausted,
-			"budgets of %d reads and %d writes a second need %d partitions at a ceiling of %d, and the limit is %d: lower them, or raise control's --ceiling",
-			settings.ReadBudget, settings.WriteBudget, needed, p.Ceiling, MaxPartitions)
+			"%s of %d reads and %d writes a second need %d partitions at a ceiling of %d, and the limit is %d: lower them, or raise control's --ceiling",
+			what, units.Reads, units.Writes, needed, p.Ceiling, MaxPartitions)
 	}
 	return checkIndexes(t)
 }

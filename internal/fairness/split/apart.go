@@ -24,7 +24,7 @@ func Apart(r keyspace.Range, announced []uint64, s *wire.Settings) (hash uint64,
 		to++
 	}
 	// A boundary may come only between two groups.
-	groups := int(min(max(groupsPerCeiling*slice(s, 1)/float64(s.Ceiling), leastGroups), mostGroups))
+	groups := int(min(max(groupsPerCeiling*float64(s.ReadBudget+s.WriteBudget)/float64(s.Ceiling), leastGroups), mostGroups))
 	size := max(1, (len(announced)+groups-1)/groups)
 	first, last := from/size, (to-1)/size
 	if to <= from || first == last {

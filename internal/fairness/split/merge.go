@@ -56,7 +56,7 @@ func CheckMerge(joined keyspace.Range, bytes int64, s *wire.Settings) error {
 	case bytes > int64(s.SplitBytes):
 		return fmt.Errorf("the joined partition would hold %d bytes, over the limit of %d", bytes, s.SplitBytes)
 	case !s.ReshapeOff && InitialPartitions(s, joined.Share()) > 1:
-		return fmt.Errorf("the joined partition's slice of the budget, %.0f units a second, would be over half the ceiling of %d",
+		return fmt.Errorf("the joined partition's slice of the budget or warm throughput, %.0f units a second, would be over half the ceiling of %d",
 			slice(s, joined.Share()), s.Ceiling)
 	}
 	return nil

@@ -41,7 +41,7 @@ func At(d *wire.Descriptor, hash uint64) Plan {
 }
 
 // ForCapacity plans the split that a partition needs whatever its traffic: because it
-// has grown too large, or because its slice of the budgets is over half its ceiling.
+// has grown too large, or because its slice of the Provision is over half its ceiling.
 // Such splits cost no credit. It is cheap when there is nothing to do.
 func ForCapacity(d *wire.Descriptor, s *wire.Settings, bytes int64) Plan {
 	r := d.Range()
@@ -49,7 +49,7 @@ func ForCapacity(d *wire.Descriptor, s *wire.Settings, bytes int64) Plan {
 		return Plan{}
 	}
 	if n := InitialPartitions(s, r.Share()); n > 1 {
-		return evenly(d, n, fmt.Sprintf("its slice of the budget, %.0f units a second, is over half the ceiling of %d",
+		return evenly(d, n, fmt.Sprintf("its slice of the budget or warm throughput, %.0f units a second, is over half the ceiling of %d",
 			slice(s, r.Share()), s.Ceiling))
 	}
 	if s.SplitBytes > 0 && bytes > int64(s.SplitBytes) {
@@ -76,10 +76,15 @@ func EventualPartitions(s *wire.Settings, share float64) uint64 {
 	return uint64(InitialPartitions(s, share))
 }
 
-// slice counts both budgets, as the ceiling does.
-func slice(s *wire.Settings, share float64) float64 {
-	return (float64(s.ReadBudget) + float64(s.WriteBudget)) * share
+// Provision is the units a second that a table has partitions for while it is idle: its warm throughput, or else its budgets.
+func Provision(s *wire.Settings) uint64 {
+	if s.Warm != nil {
+		return s.Warm.Sum()
+	}
+	return s.ReadBudget + s.WriteBudget
 }
+
+func slice(s *wire.Settings, share float64) float64 { return float64(Provision(s)) * share }
 
 // evenly plans the first round of cutting a partition into n equal ones. If that takes several rounds, each
 // piece is a whole number of the final ones wide, so that they come to n and no more.

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 )
@@ -55,9 +57,25 @@ func describeBudgets(d object, table *wire.Table) {
 		}
 	}
 	if table.ReadBudget > 0 { // the record of one that is gone has none
-		d["WarmThroughput"] = object{"ReadUnitsPerSecond": table.ReadBudget, "WriteUnitsPerSecond": table.WriteBudget, "Status": table.Status.String()}
+		d["WarmThroughput"] = describeWarmth(table)
 	}
 	d["ProvisionedThroughput"] = object{"ReadCapacityUnits": read, "WriteCapacityUnits": write, "NumberOfDecreasesToday": 0}
+}
+
+// describeWarmth shows what the owner has set, or else what can be served at once. On demand that is no more than a new table of
+// DynamoDB's shows, or Terraform would take a first setting for a decrease, and replace the table.
+func describeWarmth(table *wire.Table) object {
+	reads, writes, status := table.ReadBudget, table.WriteBudget, table.Status
+	warm := table.Billing.GetWarm()
+	if table.Billing.Grows() {
+		reads, writes = cmp.Or(warm.Reads, min(reads, wire.NewTableReads)), cmp.Or(warm.Writes, min(writes, wire.NewTableWrites))
+	} else {
+		reads, writes = max(reads, warm.GetReads()), max(writes, warm.GetWrites())
+	}
+	if table.Warming && status == wire.Table_ACTIVE {
+		status = wire.Table_UPDATING
+	}
+	return object{"ReadUnitsPerSecond": reads, "WriteUnitsPerSecond": writes, "Status": status.String()}
 }
 
 func epochSeconds(ms int64) float64 { return float64(ms) / 1000 }
@@ -106,7 +124,7 @@ func describeGlobalIndexes(table *wire.Table) (all []object) {
 		if g.Backfill && state.GetStatus() == wire.Table_CREATING {
 			d["Backfilling"] = g.Stage == wire.GlobalIndex_BACKFILLING
 		}
-		describeBudgets(d, &wire.Table{Billing: g.Billing, ReadBudget: state.GetReadBudget(), WriteBudget: state.GetWriteBudget(), Status: state.GetStatus()})
+		describeBudgets(d, &wire.Table{Billing: g.Billing, ReadBudget: state.GetReadBudget(), WriteBudget: state.GetWriteBudget(), Status: state.GetStatus(), Warming: state.GetWarming()})
 		all = append(all, d)
 	}
 	return all

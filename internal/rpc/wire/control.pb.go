@@ -473,7 +473,8 @@ type Table struct {
 	CreatedMs            int64         `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
 	ReadBudget           uint64        `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
 	WriteBudget          uint64        `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
-	Bytes                int64         `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported, with its indexes' entries
+	Warming              bool          `protobuf:"varint,110,opt,name=warming,proto3" json:"warming,omitempty"` // only from DescribeTable: its partitions are still being split or spread for its billing
+	Bytes                int64         `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`      // as last reported, with its indexes' entries
 	Items                int64         `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
 	IndexCounts          []*IndexCount `protobuf:"bytes,151,rep,name=index_counts,json=indexCounts,proto3" json:"index_counts,omitempty"` // as in PartitionState
 	Partitions           uint32        `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
@@ -654,6 +655,13 @@ func (x *Table) GetWriteBudget() uint64 {
 		return x.WriteBudget
 	}
 	return 0
+}
+
+func (x *Table) GetWarming() bool {
+	if x != nil {
+		return x.Warming
+	}
+	return false
 }
 
 func (x *Table) GetBytes() int64 {
@@ -858,6 +866,7 @@ func (x *GlobalIndex) GetState() *IndexState {
 // IndexState is what has been reported of a global index. Its fields mean what a Table's do.
 type IndexState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Warming       bool                   `protobuf:"varint,110,opt,name=warming,proto3" json:"warming,omitempty"` // as in Table
 	Status        Table_Status           `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
 	ReadBudget    uint64                 `protobuf:"varint,2,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"`
 	WriteBudget   uint64                 `protobuf:"varint,3,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
@@ -898,6 +907,13 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IndexState) GetWarming() bool {
+	if x != nil {
+		return x.Warming
+	}
+	return false
 }
 
 func (x *IndexState) GetStatus() Table_Status {
@@ -1396,8 +1412,11 @@ type Billing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PayPerRequest bool                   `protobuf:"varint,1,opt,name=pay_per_request,json=payPerRequest,proto3" json:"pay_per_request,omitempty"`
 	// ProvisionedThroughput, or OnDemandThroughput, where zero means the cluster's default.
-	ReadUnits     uint64 `protobuf:"varint,2,opt,name=read_units,json=readUnits,proto3" json:"read_units,omitempty"`
-	WriteUnits    uint64 `protobuf:"varint,3,opt,name=write_units,json=writeUnits,proto3" json:"write_units,omitempty"`
+	ReadUnits  uint64 `protobuf:"varint,2,opt,name=read_units,json=readUnits,proto3" json:"read_units,omitempty"`
+	WriteUnits uint64 `protobuf:"varint,3,opt,name=write_units,json=writeUnits,proto3" json:"write_units,omitempty"`
+	// WarmThroughput: what the table has partitions for, however idle it is. On demand that is all it has them for, and the message is
+	// present even if it is empty. One that lacks it was made below level 5, and goes by the rules of release 0.4 (see Grows).
+	Warm          *Throughput `protobuf:"bytes,110,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1451,6 +1470,13 @@ func (x *Billing) GetWriteUnits() uint64 {
 		return x.WriteUnits
 	}
 	return 0
+}
+
+func (x *Billing) GetWarm() *Throughput {
+	if x != nil {
+		return x.Warm
+	}
+	return nil
 }
 
 type TableName struct {
@@ -4376,7 +4402,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xfa\v\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x94\f\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -4400,7 +4426,8 @@ const file_control_proto_rawDesc = "" +
 	"created_ms\x18\v \x01(\x03R\tcreatedMs\x12\x1f\n" +
 	"\vread_budget\x18\f \x01(\x04R\n" +
 	"readBudget\x12!\n" +
-	"\fwrite_budget\x18\r \x01(\x04R\vwriteBudget\x12\x14\n" +
+	"\fwrite_budget\x18\r \x01(\x04R\vwriteBudget\x12\x18\n" +
+	"\awarming\x18n \x01(\bR\awarming\x12\x14\n" +
 	"\x05bytes\x18\x0e \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05items\x18\x0f \x01(\x03R\x05items\x12;\n" +
 	"\findex_counts\x18\x97\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\vindexCounts\x12\x1e\n" +
@@ -4444,9 +4471,10 @@ const file_control_proto_rawDesc = "" +
 	"ALLOCATING\x10\x00\x12\x0f\n" +
 	"\vBACKFILLING\x10\x01\x12\t\n" +
 	"\x05READY\x10\x02\x12\f\n" +
-	"\bDROPPING\x10\x03\"\x8c\x02\n" +
+	"\bDROPPING\x10\x03\"\xa6\x02\n" +
 	"\n" +
-	"IndexState\x121\n" +
+	"IndexState\x12\x18\n" +
+	"\awarming\x18n \x01(\bR\awarming\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.heatsink.v1.Table.StatusR\x06status\x12\x1f\n" +
 	"\vread_budget\x18\x02 \x01(\x04R\n" +
 	"readBudget\x12!\n" +
@@ -4495,13 +4523,14 @@ const file_control_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\rR\x04keys\x12\x17\n" +
 	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\x12+\n" +
-	"\x06spread\x18\x06 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\"q\n" +
+	"\x06spread\x18\x06 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\"\x9e\x01\n" +
 	"\aBilling\x12&\n" +
 	"\x0fpay_per_request\x18\x01 \x01(\bR\rpayPerRequest\x12\x1d\n" +
 	"\n" +
 	"read_units\x18\x02 \x01(\x04R\treadUnits\x12\x1f\n" +
 	"\vwrite_units\x18\x03 \x01(\x04R\n" +
-	"writeUnits\"\x1f\n" +
+	"writeUnits\x12+\n" +
+	"\x04warm\x18n \x01(\v2\x17.heatsink.v1.ThroughputR\x04warm\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xf8\x06\n" +
 	"\vTableUpdate\x12\x12\n" +
@@ -4910,30 +4939,31 @@ var file_control_proto_goTypes = []any{
 	(*Streams)(nil),            // 58: heatsink.v1.Streams
 	(*IndexCount)(nil),         // 59: heatsink.v1.IndexCount
 	(*TableTraffic)(nil),       // 60: heatsink.v1.TableTraffic
-	(*StreamChange)(nil),       // 61: heatsink.v1.StreamChange
-	(*Route)(nil),              // 62: heatsink.v1.Route
-	(*DateRange)(nil),          // 63: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 64: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 65: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 66: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 67: heatsink.v1.Revocations
-	(*Process)(nil),            // 68: heatsink.v1.Process
-	(*Traffic)(nil),            // 69: heatsink.v1.Traffic
-	(*StreamStatus)(nil),       // 70: heatsink.v1.StreamStatus
-	(*Identity)(nil),           // 71: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 72: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 73: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 74: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 75: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 76: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 77: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 78: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 79: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 80: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 81: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 82: heatsink.v1.BackupSetList
-	(*History)(nil),            // 83: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 84: heatsink.v1.UpgradeStatus
+	(*Throughput)(nil),         // 61: heatsink.v1.Throughput
+	(*StreamChange)(nil),       // 62: heatsink.v1.StreamChange
+	(*Route)(nil),              // 63: heatsink.v1.Route
+	(*DateRange)(nil),          // 64: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 65: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 66: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 67: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 68: heatsink.v1.Revocations
+	(*Process)(nil),            // 69: heatsink.v1.Process
+	(*Traffic)(nil),            // 70: heatsink.v1.Traffic
+	(*StreamStatus)(nil),       // 71: heatsink.v1.StreamStatus
+	(*Identity)(nil),           // 72: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 73: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 74: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 75: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 76: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 77: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 78: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 79: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 80: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 81: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 82: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 83: heatsink.v1.BackupSetList
+	(*History)(nil),            // 84: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 85: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	55,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -4965,122 +4995,123 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 26: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
 	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	16,  // 29: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	54,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	6,   // 31: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	16,  // 32: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	57,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	12,  // 34: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	61,  // 35: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
-	7,   // 36: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	25,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,   // 38: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	62,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	26,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	63,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	63,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	64,  // 43: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	31,  // 44: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	43,  // 45: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 46: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 47: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	65,  // 48: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	35,  // 49: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	33,  // 50: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	16,  // 51: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 52: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	66,  // 53: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 54: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 55: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 56: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 57: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	41,  // 58: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	40,  // 59: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	67,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	46,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 62: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	68,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	69,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	70,  // 65: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
-	15,  // 66: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	45,  // 67: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	71,  // 68: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 69: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	72,  // 70: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	73,  // 71: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	71,  // 72: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 73: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 74: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 75: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 76: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 77: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 78: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 79: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 80: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 81: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	40,  // 82: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	74,  // 83: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	42,  // 84: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 85: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 86: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 87: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 88: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	38,  // 89: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	75,  // 90: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	75,  // 91: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	75,  // 92: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	75,  // 93: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	74,  // 94: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	76,  // 95: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	77,  // 96: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	47,  // 97: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	48,  // 98: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	49,  // 99: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 100: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 101: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	49,  // 102: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	50,  // 103: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	51,  // 104: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	78,  // 105: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	79,  // 106: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	74,  // 107: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 108: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 109: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 110: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 111: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 112: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 113: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 114: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 115: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 116: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	40,  // 117: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	43,  // 118: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	74,  // 119: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 120: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 121: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 122: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 123: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 124: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	80,  // 125: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	81,  // 126: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	82,  // 127: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	80,  // 128: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	44,  // 129: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	83,  // 130: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	84,  // 131: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	46,  // 132: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	74,  // 133: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	74,  // 134: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	74,  // 135: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 136: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	74,  // 137: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	74,  // 138: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	52,  // 139: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	105, // [105:140] is the sub-list for method output_type
-	70,  // [70:105] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	61,  // 29: heatsink.v1.Billing.warm:type_name -> heatsink.v1.Throughput
+	16,  // 30: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	54,  // 31: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,   // 32: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16,  // 33: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	57,  // 34: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12,  // 35: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	62,  // 36: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
+	7,   // 37: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	25,  // 38: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 39: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	63,  // 40: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	26,  // 41: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	64,  // 42: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	64,  // 43: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	65,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	31,  // 45: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	43,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 47: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 48: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	66,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	35,  // 50: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	33,  // 51: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16,  // 52: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 53: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	67,  // 54: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 55: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 56: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 57: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 58: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	41,  // 59: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	40,  // 60: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	68,  // 61: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	46,  // 62: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 63: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	69,  // 64: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	70,  // 65: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	71,  // 66: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 67: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	45,  // 68: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	72,  // 69: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 70: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	73,  // 71: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	74,  // 72: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	72,  // 73: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 74: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 75: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 76: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 77: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 78: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 79: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 80: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 81: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 82: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	40,  // 83: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	75,  // 84: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	42,  // 85: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 86: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 87: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 88: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 89: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	38,  // 90: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	76,  // 91: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	76,  // 92: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	76,  // 93: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	76,  // 94: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	75,  // 95: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	77,  // 96: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	78,  // 97: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	47,  // 98: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	48,  // 99: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	49,  // 100: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 101: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 102: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	49,  // 103: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	50,  // 104: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	51,  // 105: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	79,  // 106: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	80,  // 107: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	75,  // 108: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 109: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 110: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 111: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 112: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 113: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 114: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 115: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 116: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 117: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	40,  // 118: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	43,  // 119: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	75,  // 120: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 121: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 122: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 123: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 124: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 125: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	81,  // 126: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	82,  // 127: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	83,  // 128: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	81,  // 129: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	44,  // 130: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	84,  // 131: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	85,  // 132: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	46,  // 133: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	75,  // 134: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	75,  // 135: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	75,  // 136: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 137: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	75,  // 138: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	75,  // 139: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	52,  // 140: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	106, // [106:141] is the sub-list for method output_type
+	71,  // [71:106] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

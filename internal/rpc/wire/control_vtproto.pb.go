@@ -94,6 +94,7 @@ func (m *Table) CloneVT() *Table {
 	r.CreatedMs = m.CreatedMs
 	r.ReadBudget = m.ReadBudget
 	r.WriteBudget = m.WriteBudget
+	r.Warming = m.Warming
 	r.Bytes = m.Bytes
 	r.Items = m.Items
 	r.Partitions = m.Partitions
@@ -188,6 +189,7 @@ func (m *IndexState) CloneVT() *IndexState {
 		return (*IndexState)(nil)
 	}
 	r := new(IndexState)
+	r.Warming = m.Warming
 	r.Status = m.Status
 	r.ReadBudget = m.ReadBudget
 	r.WriteBudget = m.WriteBudget
@@ -360,6 +362,7 @@ func (m *Billing) CloneVT() *Billing {
 	r.PayPerRequest = m.PayPerRequest
 	r.ReadUnits = m.ReadUnits
 	r.WriteUnits = m.WriteUnits
+	r.Warm = m.Warm.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1476,6 +1479,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.EarlierWritesUntilMs != that.EarlierWritesUntilMs {
 		return false
 	}
+	if this.Warming != that.Warming {
+		return false
+	}
 	if !this.Preparation.EqualVT(that.Preparation) {
 		return false
 	}
@@ -1620,6 +1626,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 		return false
 	}
 	if !this.Lag.EqualVT(that.Lag) {
+		return false
+	}
+	if this.Warming != that.Warming {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1870,6 +1879,9 @@ func (this *Billing) EqualVT(that *Billing) bool {
 		return false
 	}
 	if this.WriteUnits != that.WriteUnits {
+		return false
+	}
+	if !this.Warm.EqualVT(that.Warm) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3606,6 +3618,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Warming {
+		i--
+		if m.Warming {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.EarlierWritesUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWritesUntilMs))
 		i--
@@ -3955,6 +3979,18 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Warming {
+		i--
+		if m.Warming {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Lag != nil {
 		size, err := m.Lag.MarshalToSizedBufferVT(dAtA[:i])
@@ -4444,6 +4480,18 @@ func (m *Billing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Warm != nil {
+		size, err := m.Warm.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.WriteUnits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteUnits))
@@ -7437,6 +7485,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.EarlierWritesUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWritesUntilMs))
 	}
+	if m.Warming {
+		n += 3
+	}
 	if m.Preparation != nil {
 		l = m.Preparation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7539,6 +7590,9 @@ func (m *IndexState) SizeVT() (n int) {
 	if m.Lag != nil {
 		l = m.Lag.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Warming {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7721,6 +7775,10 @@ func (m *Billing) SizeVT() (n int) {
 	}
 	if m.WriteUnits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteUnits))
+	}
+	if m.Warm != nil {
+		l = m.Warm.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9974,6 +10032,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Warming = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
@@ -10692,6 +10770,26 @@ func (m *IndexState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Warming = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11817,6 +11915,42 @@ func (m *Billing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warm", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Warm == nil {
+				m.Warm = &Throughput{}
+			}
+			if err := m.Warm.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

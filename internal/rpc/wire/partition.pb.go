@@ -583,6 +583,7 @@ type Settings struct {
 	ReadBudget    uint64                 `protobuf:"varint,2,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // units a second, for the whole table
 	WriteBudget   uint64                 `protobuf:"varint,3,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
 	Ceiling       uint64                 `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"` // units a second, for one partition
+	Warm          *Throughput            `protobuf:"bytes,110,opt,name=warm,proto3" json:"warm,omitempty"`      // if present, the table has partitions for this, and not for its budgets
 	ReshapeOff    bool                   `protobuf:"varint,5,opt,name=reshape_off,json=reshapeOff,proto3" json:"reshape_off,omitempty"`
 	SplitBytes    uint64                 `protobuf:"varint,6,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`      // the size at which a partition splits
 	TtlAttribute  string                 `protobuf:"bytes,7,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
@@ -661,6 +662,13 @@ func (x *Settings) GetCeiling() uint64 {
 		return x.Ceiling
 	}
 	return 0
+}
+
+func (x *Settings) GetWarm() *Throughput {
+	if x != nil {
+		return x.Warm
+	}
+	return nil
 }
 
 func (x *Settings) GetReshapeOff() bool {
@@ -3070,6 +3078,59 @@ func (x *PassStep) GetDue() []*SweptItem {
 	return nil
 }
 
+// A Throughput is in units a second.
+type Throughput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reads         uint64                 `protobuf:"varint,1,opt,name=reads,proto3" json:"reads,omitempty"`
+	Writes        uint64                 `protobuf:"varint,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Throughput) Reset() {
+	*x = Throughput{}
+	mi := &file_partition_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Throughput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Throughput) ProtoMessage() {}
+
+func (x *Throughput) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Throughput.ProtoReflect.Descriptor instead.
+func (*Throughput) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Throughput) GetReads() uint64 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *Throughput) GetWrites() uint64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
 type Reshaping_Piece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3080,7 +3141,7 @@ type Reshaping_Piece struct {
 
 func (x *Reshaping_Piece) Reset() {
 	*x = Reshaping_Piece{}
-	mi := &file_partition_proto_msgTypes[31]
+	mi := &file_partition_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3153,7 @@ func (x *Reshaping_Piece) String() string {
 func (*Reshaping_Piece) ProtoMessage() {}
 
 func (x *Reshaping_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[31]
+	mi := &file_partition_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3196,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[32]
+	mi := &file_partition_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3208,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[32]
+	mi := &file_partition_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3271,7 @@ type DenialsCommand_Block struct {
 
 func (x *DenialsCommand_Block) Reset() {
 	*x = DenialsCommand_Block{}
-	mi := &file_partition_proto_msgTypes[33]
+	mi := &file_partition_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3283,7 @@ func (x *DenialsCommand_Block) String() string {
 func (*DenialsCommand_Block) ProtoMessage() {}
 
 func (x *DenialsCommand_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[33]
+	mi := &file_partition_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3330,7 @@ type Denials_Volume struct {
 
 func (x *Denials_Volume) Reset() {
 	*x = Denials_Volume{}
-	mi := &file_partition_proto_msgTypes[34]
+	mi := &file_partition_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3342,7 @@ func (x *Denials_Volume) String() string {
 func (*Denials_Volume) ProtoMessage() {}
 
 func (x *Denials_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[34]
+	mi := &file_partition_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3383,7 @@ type DisputeCommand_Item struct {
 
 func (x *DisputeCommand_Item) Reset() {
 	*x = DisputeCommand_Item{}
-	mi := &file_partition_proto_msgTypes[35]
+	mi := &file_partition_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3395,7 @@ func (x *DisputeCommand_Item) String() string {
 func (*DisputeCommand_Item) ProtoMessage() {}
 
 func (x *DisputeCommand_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[35]
+	mi := &file_partition_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,14 +3487,15 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\xd3\x04\n" +
+	"\bOUTGOING\x10\x03\"\x80\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
 	"\vread_budget\x18\x02 \x01(\x04R\n" +
 	"readBudget\x12!\n" +
 	"\fwrite_budget\x18\x03 \x01(\x04R\vwriteBudget\x12\x18\n" +
-	"\aceiling\x18\x04 \x01(\x04R\aceiling\x12\x1f\n" +
+	"\aceiling\x18\x04 \x01(\x04R\aceiling\x12+\n" +
+	"\x04warm\x18n \x01(\v2\x17.heatsink.v1.ThroughputR\x04warm\x12\x1f\n" +
 	"\vreshape_off\x18\x05 \x01(\bR\n" +
 	"reshapeOff\x12\x1f\n" +
 	"\vsplit_bytes\x18\x06 \x01(\x04R\n" +
@@ -3676,7 +3738,11 @@ const file_partition_proto_rawDesc = "" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12'\n" +
 	"\x0fearliest_passed\x18\x03 \x01(\x03R\x0eearliestPassed\x12(\n" +
-	"\x03due\x18\x04 \x03(\v2\x16.heatsink.v1.SweptItemR\x03dueB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x03due\x18\x04 \x03(\v2\x16.heatsink.v1.SweptItemR\x03due\":\n" +
+	"\n" +
+	"Throughput\x12\x14\n" +
+	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\x04R\x06writesB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
@@ -3691,7 +3757,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),             // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0),       // 1: heatsink.v1.MergeCommand.Step
@@ -3726,105 +3792,107 @@ var file_partition_proto_goTypes = []any{
 	(*SweptItem)(nil),            // 30: heatsink.v1.SweptItem
 	(*CensusStep)(nil),           // 31: heatsink.v1.CensusStep
 	(*PassStep)(nil),             // 32: heatsink.v1.PassStep
-	(*Reshaping_Piece)(nil),      // 33: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),         // 34: heatsink.v1.Dedup.Volume
-	(*DenialsCommand_Block)(nil), // 35: heatsink.v1.DenialsCommand.Block
-	(*Denials_Volume)(nil),       // 36: heatsink.v1.Denials.Volume
-	(*DisputeCommand_Item)(nil),  // 37: heatsink.v1.DisputeCommand.Item
-	(*HistorySettings)(nil),      // 38: heatsink.v1.HistorySettings
-	(*IndexedTable)(nil),         // 39: heatsink.v1.IndexedTable
-	(*HistoryState)(nil),         // 40: heatsink.v1.HistoryState
-	(*IndexCount)(nil),           // 41: heatsink.v1.IndexCount
-	(*FeedState)(nil),            // 42: heatsink.v1.FeedState
-	(*TransactionState)(nil),     // 43: heatsink.v1.TransactionState
-	(*Cut)(nil),                  // 44: heatsink.v1.Cut
-	(*Comparison)(nil),           // 45: heatsink.v1.Comparison
-	(*FeedCommand)(nil),          // 46: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),       // 47: heatsink.v1.EntriesCommand
-	(*TransactionCommand)(nil),   // 48: heatsink.v1.TransactionCommand
-	(*CompareCommand)(nil),       // 49: heatsink.v1.CompareCommand
-	(*Lock)(nil),                 // 50: heatsink.v1.Lock
-	(*Commitment)(nil),           // 51: heatsink.v1.Commitment
-	(*Undo)(nil),                 // 52: heatsink.v1.Undo
-	(*EntryChange)(nil),          // 53: heatsink.v1.EntryChange
-	(*TrimStep)(nil),             // 54: heatsink.v1.TrimStep
-	(*Dispute)(nil),              // 55: heatsink.v1.Dispute
+	(*Throughput)(nil),           // 33: heatsink.v1.Throughput
+	(*Reshaping_Piece)(nil),      // 34: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),         // 35: heatsink.v1.Dedup.Volume
+	(*DenialsCommand_Block)(nil), // 36: heatsink.v1.DenialsCommand.Block
+	(*Denials_Volume)(nil),       // 37: heatsink.v1.Denials.Volume
+	(*DisputeCommand_Item)(nil),  // 38: heatsink.v1.DisputeCommand.Item
+	(*HistorySettings)(nil),      // 39: heatsink.v1.HistorySettings
+	(*IndexedTable)(nil),         // 40: heatsink.v1.IndexedTable
+	(*HistoryState)(nil),         // 41: heatsink.v1.HistoryState
+	(*IndexCount)(nil),           // 42: heatsink.v1.IndexCount
+	(*FeedState)(nil),            // 43: heatsink.v1.FeedState
+	(*TransactionState)(nil),     // 44: heatsink.v1.TransactionState
+	(*Cut)(nil),                  // 45: heatsink.v1.Cut
+	(*Comparison)(nil),           // 46: heatsink.v1.Comparison
+	(*FeedCommand)(nil),          // 47: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),       // 48: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil),   // 49: heatsink.v1.TransactionCommand
+	(*CompareCommand)(nil),       // 50: heatsink.v1.CompareCommand
+	(*Lock)(nil),                 // 51: heatsink.v1.Lock
+	(*Commitment)(nil),           // 52: heatsink.v1.Commitment
+	(*Undo)(nil),                 // 53: heatsink.v1.Undo
+	(*EntryChange)(nil),          // 54: heatsink.v1.EntryChange
+	(*TrimStep)(nil),             // 55: heatsink.v1.TrimStep
+	(*Dispute)(nil),              // 56: heatsink.v1.Dispute
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
 	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	33, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
+	34, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	38, // 5: heatsink.v1.Settings.history:type_name -> heatsink.v1.HistorySettings
-	39, // 6: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
-	8,  // 7: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
-	11, // 8: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
-	10, // 9: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
-	2,  // 10: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	7,  // 11: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	40, // 12: heatsink.v1.PartitionState.history:type_name -> heatsink.v1.HistoryState
-	41, // 13: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
-	13, // 14: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
-	15, // 15: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	17, // 16: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
-	19, // 17: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	20, // 18: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	42, // 19: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
-	43, // 20: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
-	44, // 21: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
-	45, // 22: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
-	13, // 23: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	34, // 24: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	18, // 25: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	35, // 26: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
-	36, // 27: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
-	41, // 28: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	22, // 29: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	25, // 30: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 31: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	28, // 32: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	29, // 33: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	14, // 34: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	26, // 35: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	27, // 36: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	46, // 37: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	47, // 38: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	16, // 39: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
-	48, // 40: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
-	44, // 41: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
-	49, // 42: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
-	24, // 43: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
-	23, // 44: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	22, // 45: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	50, // 46: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
-	51, // 47: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
-	52, // 48: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
-	53, // 49: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	53, // 50: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	37, // 51: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
-	2,  // 52: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 53: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 54: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 55: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 56: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	31, // 57: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	32, // 58: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	54, // 59: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
-	53, // 60: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	53, // 61: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	52, // 62: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
-	30, // 63: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	41, // 64: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	30, // 65: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	18, // 66: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	23, // 67: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
-	55, // 68: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	33, // 5: heatsink.v1.Settings.warm:type_name -> heatsink.v1.Throughput
+	39, // 6: heatsink.v1.Settings.history:type_name -> heatsink.v1.HistorySettings
+	40, // 7: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	8,  // 8: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
+	11, // 9: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
+	10, // 10: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
+	2,  // 11: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	7,  // 12: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	41, // 13: heatsink.v1.PartitionState.history:type_name -> heatsink.v1.HistoryState
+	42, // 14: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	13, // 15: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
+	15, // 16: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	17, // 17: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
+	19, // 18: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	20, // 19: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	43, // 20: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
+	44, // 21: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
+	45, // 22: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
+	46, // 23: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
+	13, // 24: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	35, // 25: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	18, // 26: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	36, // 27: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
+	37, // 28: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
+	42, // 29: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	22, // 30: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	25, // 31: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 32: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	28, // 33: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	29, // 34: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	14, // 35: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	26, // 36: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	27, // 37: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	47, // 38: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	48, // 39: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	16, // 40: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	49, // 41: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	45, // 42: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
+	50, // 43: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
+	24, // 44: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
+	23, // 45: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	22, // 46: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	51, // 47: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	52, // 48: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	53, // 49: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
+	54, // 50: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	54, // 51: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	38, // 52: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
+	2,  // 53: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 54: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 55: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 56: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 57: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	31, // 58: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	32, // 59: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	55, // 60: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
+	54, // 61: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	54, // 62: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	53, // 63: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
+	30, // 64: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	42, // 65: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	30, // 66: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	18, // 67: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	23, // 68: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
+	56, // 69: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3862,7 +3930,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

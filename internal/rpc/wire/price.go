@@ -11,3 +11,17 @@ func BudgetPrice(units float64, halfPrice bool) float64 {
 	}
 	return units
 }
+
+// Grows reports whether the billing is on demand as of level 5: the table has partitions for its load, whatever its budgets.
+func (b *Billing) Grows() bool { return b.GetPayPerRequest() && b.Warm != nil }
+
+// Sum counts reads and writes together, as the ceiling does.
+func (t *Throughput) Sum() uint64 { return t.GetReads() + t.GetWrites() }
+
+// AtLeast returns the larger of each side. It is never nil.
+func (t *Throughput) AtLeast(reads, writes uint64) *Throughput {
+	return &Throughput{Reads: max(t.GetReads(), reads), Writes: max(t.GetWrites(), writes)}
+}
+
+// What a new on-demand table of DynamoDB's can serve at once. So can one here, with the default ceiling and one partition to start from.
+const NewTableReads, NewTableWrites = 12_000, 4_000

@@ -45,6 +45,8 @@ const (
 
 	PointInTime Level = 5 // a table's history can be shipped to the store of backups, and restored from there
 
+	Warmth Level = 5 // tables have a warm throughput, and on-demand ones have partitions for nothing else but their load
+
 	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
 	BasedDeposits Level = 5 // a large deposit is a base and a difference
 
@@ -92,6 +94,9 @@ var introduced = map[Level][]string{
 
 		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"Request.client", "Request.back_to_back",
+
+		// Warm throughput.
+		"Billing.warm", "Settings.warm", "Throughput.reads", "Throughput.writes", "Table.warming", "IndexState.warming",
 
 		// Half-price reads need none either: a leader of release 0.4 charges the whole price, which keeps every bound.
 		"Request.half_price",

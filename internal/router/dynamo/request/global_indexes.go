@@ -19,6 +19,7 @@ type (
 	indexBudget struct {
 		ProvisionedThroughput *ProvisionedThroughput `json:",omitempty"`
 		OnDemandThroughput    *OnDemandThroughput    `json:",omitempty"`
+		WarmThroughput        *WarmThroughput        `json:",omitempty"`
 	}
 	// An indexUpdate is a GlobalSecondaryIndexUpdate.
 	indexUpdate struct {
@@ -44,7 +45,12 @@ func GlobalDefinition(g *wire.GlobalIndex) GlobalIndex {
 
 func (g *GlobalIndex) constrain(broken *violations, path string) {
 	g.IndexDefinition.constrain(broken, path)
-	g.ProvisionedThroughput.constrain(broken, path)
+	g.indexBudget.constrain(broken, path)
+}
+
+func (b indexBudget) constrain(broken *violations, path string) {
+	b.ProvisionedThroughput.constrain(broken, path)
+	b.WarmThroughput.constrain(broken, path)
 }
 
 func constrainGlobalIndexes(broken *violations, param string, indexes []GlobalIndex) {
@@ -55,7 +61,7 @@ func constrainGlobalIndexes(broken *violations, param string, indexes []GlobalIn
 
 // billing applies the budget to what an index had, which is nil for a new one.
 func (b indexBudget) billing(name string, table, old *wire.Billing) (*wire.Billing, error) {
-	s := settings{BillingMode: Provisioned, ProvisionedThroughput: b.ProvisionedThroughput, OnDemandThroughput: b.OnDemandThroughput}
+	s := settings{BillingMode: Provisioned, ProvisionedThroughput: b.ProvisionedThroughput, OnDemandThroughput: b.OnDemandThroughput, WarmThroughput: b.WarmThroughput}
 	switch {
 	case b == indexBudget{} && old != nil && old.PayPerRequest == table.PayPerRequest:
 		return old, nil
@@ -63,6 +69,8 @@ func (b indexBudget) billing(name string, table, old *wire.Billing) (*wire.Billi
 		return nil, item.BadParameter("ProvisionedThroughput should not be specified for index: %s when BillingMode is PAY_PER_REQUEST", name)
 	case table.PayPerRequest:
 		s.BillingMode = PayPerRequest
+	case b.ProvisionedThroughput == nil && b.WarmThroughput != nil && old != nil && !old.PayPerRequest:
+		s.BillingMode = "" // it keeps its budgets
 	case b.ProvisionedThroughput == nil:
 		return nil, item.BadParameter("ProvisionedThroughput must be specified for index: %s", name)
 	}
@@ -104,7 +112,7 @@ func (r *UpdateTable) checkIndexUpdates() error {
 		}
 		if u.Update != nil {
 			broken.tableName(path+"update.indexName", u.Update.IndexName)
-			u.Update.ProvisionedThroughput.constrain(&broken, path+"update.")
+			u.Update.indexBudget.constrain(&broken, path+"update.")
 			if names = append(names, u.Update.IndexName); u.Update.indexBudget == (indexBudget{}) {
 				broken.missing(path + "update.provisionedThroughput")
 			}

@@ -103,6 +103,8 @@ type (
 		MaxReadRequestUnits  *int64 `json:",omitempty"`
 		MaxWriteRequestUnits *int64 `json:",omitempty"`
 	}
+	// WarmThroughput is what a table or a global index is to have partitions for before its load comes.
+	WarmThroughput struct{ ReadUnitsPerSecond, WriteUnitsPerSecond *int64 }
 	// A TimeToLiveSpecification turns expiry on or off.
 	TimeToLiveSpecification struct {
 		AttributeName string
@@ -136,6 +138,7 @@ type settings struct {
 	BillingMode               string
 	ProvisionedThroughput     *ProvisionedThroughput
 	OnDemandThroughput        *OnDemandThroughput
+	WarmThroughput            *WarmThroughput
 	DeletionProtectionEnabled *bool
 	StreamSpecification       *StreamSpecification
 
@@ -152,7 +155,30 @@ func (s *settings) constrain(broken *violations) {
 		broken.enum("BillingMode", s.BillingMode, []string{Provisioned, PayPerRequest})
 	}
 	s.ProvisionedThroughput.constrain(broken, "")
+	s.WarmThroughput.constrain(broken, "")
 	s.StreamSpecification.constrain(broken)
+}
+
+func (t *WarmThroughput) constrain(broken *violations, path string) {
+	if t == nil {
+		return
+	}
+	if t.ReadUnitsPerSecond == nil && t.WriteUnitsPerSecond == nil {
+		broken.missing(path + "warmThroughput.readUnitsPerSecond")
+	}
+	broken.between(path+"warmThroughput.readUnitsPerSecond", *cmp.Or(t.ReadUnitsPerSecond, new(int64(1))), 1, math.MaxInt64)
+	broken.between(path+"warmThroughput.writeUnitsPerSecond", *cmp.Or(t.WriteUnitsPerSecond, new(int64(1))), 1, math.MaxInt64)
+}
+
+// over returns the warm throughput that follows an old one. Unlike DynamoDB's it may be lower, so that partitions can merge after an event.
+func (t *WarmThroughput) over(old *wire.Throughput) *wire.Throughput {
+	if t == nil {
+		return old
+	}
+	return &wire.Throughput{
+		Reads:  uint64(*cmp.Or(t.ReadUnitsPerSecond, new(int64(old.GetReads())))),
+		Writes: uint64(*cmp.Or(t.WriteUnitsPerSecond, new(int64(old.GetWrites())))),
+	}
 }
 
 func (t *ProvisionedThroughput) constrain(broken *violations, path string) {
@@ -180,10 +206,12 @@ func (s *settings) billing(old *wire.Billing) (*wire.Billing, error) {
 	switch t := s.ProvisionedThroughput; {
 	case s.OnDemandThroughput != nil:
 		return nil, item.BadParameter("OnDemandThroughput can only be specified when BillingMode is PAY_PER_REQUEST")
+	case t == nil && s.BillingMode == "" && s.WarmThroughput != nil && old != nil:
+		return &wire.Billing{ReadUnits: old.ReadUnits, WriteUnits: old.WriteUnits, Warm: s.WarmThroughput.over(old.Warm)}, nil
 	case t == nil:
 		return nil, item.BadParameter("ReadCapacityUnits and WriteCapacityUnits must both be specified when BillingMode is PROVISIONED")
 	default:
-		return &wire.Billing{ReadUnits: uint64(t.ReadCapacityUnits), WriteUnits: uint64(t.WriteCapacityUnits)}, nil
+		return &wire.Billing{ReadUnits: uint64(t.ReadCapacityUnits), WriteUnits: uint64(t.WriteCapacityUnits), Warm: s.WarmThroughput.over(old.GetWarm())}, nil
 	}
 }
 
@@ -191,7 +219,7 @@ func (s *settings) onDemand(old *wire.Billing) (*wire.Billing, error) {
 	if s.ProvisionedThroughput != nil {
 		return nil, item.BadParameter("Neither ReadCapacityUnits nor WriteCapacityUnits can be specified when BillingMode is PAY_PER_REQUEST")
 	}
-	billing := &wire.Billing{PayPerRequest: true}
+	billing := &wire.Billing{PayPerRequest: true, Warm: s.WarmThroughput.over(old.GetWarm())}
 	if old.GetPayPerRequest() {
 		billing.ReadUnits, billing.WriteUnits = old.ReadUnits, old.WriteUnits
 	}
@@ -330,13 +358,13 @@ func (r *UpdateTable) Check() error {
 		return err
 	}
 	if !r.changesBilling() && !r.changesMore() {
-		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, StreamSpecification, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
+		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, WarmThroughput, StreamSpecification, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
 	}
 	return nil
 }
 
 func (r *UpdateTable) changesBilling() bool {
-	return r.BillingMode != "" || r.ProvisionedThroughput != nil || r.OnDemandThroughput != nil
+	return r.BillingMode != "" || r.ProvisionedThroughput != nil || r.OnDemandThroughput != nil || r.WarmThroughput != nil
 }
 
 func (r *UpdateTable) changesMore() bool {
@@ -353,7 +381,7 @@ func (r *UpdateTable) Build(table *wire.Table) (_ *wire.TableUpdate, err error) 
 		}
 	}
 	billing := cmp.Or(update.Billing, table.Billing)
-	if !r.changesMore() && !billing.PayPerRequest && billing.EqualVT(table.Billing) {
+	if !r.changesMore() && r.WarmThroughput == nil && !billing.PayPerRequest && billing.EqualVT(table.Billing) {
 		return nil, item.Invalidf("The provisioned throughput for the table will not change. The requested value equals the current value. "+
 			"Current ReadCapacityUnits provisioned for the table: %d. Current WriteCapacityUnits provisioned for the table: %d.", billing.ReadUnits, billing.WriteUnits)
 	}
