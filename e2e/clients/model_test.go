@@ -14,7 +14,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams"
 
+	"heatsink/internal/cli/client"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/router/inspect"
 )
 
 // A modelChecker fails the test for an answer that departs from DynamoDB's API model, from which the SDK's types are made.
@@ -107,13 +109,8 @@ func (a application) staysAsWarmOnDemand() {
 
 // budgets returns those that are in force, which DescribeTable doesn't show for every table.
 func (a application) budgets(name string) [2]uint64 {
-	var list struct {
-		Tables []struct {
-			Name                    string
-			ReadBudget, WriteBudget uint64
-		}
-	}
-	Check(a.t, a.operator.Call(a.ctx, client.Heatsink+"DescribeTables", Fields{}, &list))
+	var list inspect.Tables
+	Check(a.t, a.operator.Call(a.ctx, inspect.FindTables, inspect.Search{Containing: name}, &list))
 	for _, t := range list.Tables {
 		if t.Name == name {
 			return [2]uint64{t.ReadBudget, t.WriteBudget}
@@ -136,8 +133,8 @@ func (a application) warmsUp() {
 		})
 		a.equal([]int64{*table.WarmThroughput.ReadUnitsPerSecond, *table.WarmThroughput.WriteUnitsPerSecond}, []int64{reads, writes})
 		var own, index struct{ Partitions []any }
-		Check(a.t, a.operator.Call(a.ctx, client.Heatsink+"DescribePartitions", Fields{"TableName": name}, &own))
-		Check(a.t, a.operator.Call(a.ctx, client.Heatsink+"DescribePartitions", Fields{"TableName": name, "IndexName": "by-slot"}, &index))
+		Check(a.t, a.operator.Call(a.ctx, client.Operator+"DescribePartitions", Fields{"TableName": name}, &own))
+		Check(a.t, a.operator.Call(a.ctx, client.Operator+"DescribePartitions", Fields{"TableName": name, "IndexName": "by-slot"}, &index))
 		a.equal([]int{len(own.Partitions), len(index.Partitions)}, []int{partitions, ofIndex})
 	}
 	update := func(name string, in dynamodb.UpdateTableInput) error {
