@@ -18,6 +18,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -43,6 +44,7 @@ var rows = []row{
 	{name: "reads", length: 10 * s, reads: 5000, noMore: true},
 	{name: "writes", length: 10 * s, writes: 3000, noMore: true},
 	{name: "sudden", length: 10 * s, reads: 12_000, writes: 4000},
+	{name: "provisioned", provisioned: [2]int64{12_000, 8000}, idle: 3 * s, length: 10 * s, reads: 12_000, writes: 4000}, // the same, with room from the start
 	{name: "sudden-strong", length: 10 * s, reads: 12_000, writes: 4000, strong: true},
 }
 
@@ -56,6 +58,12 @@ func must(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	must(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func main() {
@@ -123,7 +131,7 @@ func (r row) play(clients []*dynamodb.Client) {
 	took, errs := make([]time.Duration, rate*int(r.length/s)), make([]error, rate*int(r.length/s))
 	var calls sync.WaitGroup
 	attempts.Store(0)
-	began := time.Now()
+	began, cpu := time.Now(), cpuTime()
 	for i := range took {
 		due := began.Add(time.Duration(i) * s / time.Duration(rate))
 		time.Sleep(time.Until(due))
@@ -144,6 +152,7 @@ func (r row) play(clients []*dynamodb.Client) {
 	ms := func(share float64) int64 { return took[int(share*float64(len(took)-1))].Milliseconds() }
 	fmt.Printf("%-14s %6d of %6d failed (%4.1f%%), %d retries; median %d ms, 99th %d ms, slowest %d ms; the last to take 100 ms came at %.1f s\n", r.name,
 		len(failures), len(took), 100*float64(len(failures))/float64(len(took)), attempts.Load()-int64(len(took)), ms(0.5), ms(0.99), ms(1), float64(lastSlow)/float64(rate))
+	fmt.Printf("  the client used %.1f cores for %.1f s\n", (cpuTime()-cpu).Seconds()/time.Since(began).Seconds(), time.Since(began).Seconds())
 	if len(failures) > 0 {
 		fmt.Printf("  such as: %.260v\n", failures[0])
 	}

@@ -15,7 +15,7 @@ def setting(name, default): return type(default)(os.environ.get(name, default))
 def batch_get(name, k, items, rate, **more):
     """k ends in a mark, whose number the other items repeat."""
     keys = [key(k if i == 0 else k.split("<")[0] + "<s>", f"slot{i}") for i in range(items)]
-    return stream(name, "BatchGetItem", {"RequestItems": {T: {"Keys": keys}}}, rate, Keep=True, Items=items, **more)
+    return stream(name, "BatchGetItem", {"RequestItems": {T: {"Keys": keys, "ConsistentRead": True}}}, rate, Keep=True, Items=items, **more)
 
 
 def left(row, items):

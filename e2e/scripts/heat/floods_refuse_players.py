@@ -138,7 +138,7 @@ def large_items(c):
 
 def batch_get(name, k, items, rate, table=T, **more):
     keys = [key(k if i == 0 else k.split("<")[0] + "<s>", f"slot{i}") for i in range(items)]
-    return stream(name, "BatchGetItem", {"RequestItems": {table: {"Keys": keys}}}, rate, Keep=True, Items=items, Burst=1, **more)
+    return stream(name, "BatchGetItem", {"RequestItems": {table: {"Keys": keys, "ConsistentRead": True}}}, rate, Keep=True, Items=items, Burst=1, **more)
 
 
 def unserved(rows, s):

@@ -219,7 +219,8 @@ func (t *fakeTable) change(in fakeRequest) {
 			u.Update, u.Create.IndexStatus, t.warmFor[u.Create.IndexName] = u.Create, "ACTIVE", u.Create.warm()
 			t.GlobalSecondaryIndexes, t.AttributeDefinitions = append(t.GlobalSecondaryIndexes, *u.Create), append(t.AttributeDefinitions, in.AttributeDefinitions...)
 		}
-		t.globalIndex(u.Update.IndexName).setBudgets(u.Update.budgets, t.sure(), t.warmFor[u.Update.IndexName])
+		usual := units{max(defaultBudget, t.sure()[reads]), max(defaultBudget, t.sure()[writes])}
+		t.globalIndex(u.Update.IndexName).setBudgets(u.Update.budgets, usual, t.warmFor[u.Update.IndexName])
 	}
 }
 
