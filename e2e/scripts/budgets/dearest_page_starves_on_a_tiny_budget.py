@@ -11,7 +11,7 @@ def case(control):
             db.put_item(TableName="saves", Item={"pk": S("ada"), "sk": S(slot), "save": S("x" * (17 if control else 19) * 1024)})
         began, answers = time.time(), []
         while time.time() - began < 65 and "OK" not in answers:
-            answers.append(attempt(once.query, TableName="saves", KeyConditionExpression="pk = :p", ExpressionAttributeValues={":p": S("ada")})[0])
+            answers.append(attempt(once.query, TableName="saves", ConsistentRead=True, KeyConditionExpression="pk = :p", ExpressionAttributeValues={":p": S("ada")})[0])
             time.sleep(0.5)
         print(answers[-1], "after %d calls and %.0f s" % (len(answers), time.time() - began))
         return "OK" not in answers
