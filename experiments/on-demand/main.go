@@ -1,4 +1,4 @@
-// Command on-demand plays traffic that DynamoDB serves against tables that are sized for it, through the AWS SDK for Go.
+// Command on-demand plays traffic that DynamoDB serves against tables that are sized for it.
 //
 //	heatsink dev --dir DIR --ceiling 10000 --nodes 3 --controls 1 --port 0 &
 //	go run . DIR/cluster.json [ROW...]
@@ -28,24 +28,32 @@ import (
 )
 
 type row struct {
-	name           string
-	provisioned    [2]int64 // zero: on demand
-	idle, length   time.Duration
-	reads, writes  int // a second
-	strong, noMore bool
+	name          string
+	provisioned   [2]int64 // zero: on demand
+	idle, length  time.Duration
+	reads, writes int // a second
+	strong        bool
+	sdk           bool // with its default retries; otherwise the lean client
 }
 
 const s = time.Second
 
+// pool is the most connections to one router. One process stands for a fleet of game servers.
+const pool = 2048
+
 var rows = []row{
-	{name: "half-price", provisioned: [2]int64{1000, 1}, length: 20 * s, reads: 1400, noMore: true},
-	{name: "over-budget", provisioned: [2]int64{1000, 1}, length: 20 * s, reads: 3000, noMore: true},
-	{name: "burst", provisioned: [2]int64{1, 100}, idle: 5 * s, length: 20 * s, writes: 500, noMore: true},
-	{name: "reads", length: 10 * s, reads: 5000, noMore: true},
-	{name: "writes", length: 10 * s, writes: 3000, noMore: true},
+	{name: "half-price", provisioned: [2]int64{1000, 1}, length: 20 * s, reads: 1400},
+	{name: "over-budget", provisioned: [2]int64{1000, 1}, length: 20 * s, reads: 3000},
+	{name: "burst", provisioned: [2]int64{1, 100}, idle: 5 * s, length: 20 * s, writes: 500},
+	{name: "reads", length: 10 * s, reads: 5000},
+	{name: "writes", length: 10 * s, writes: 3000},
 	{name: "sudden", length: 10 * s, reads: 12_000, writes: 4000},
-	{name: "provisioned", provisioned: [2]int64{12_000, 8000}, idle: 3 * s, length: 10 * s, reads: 12_000, writes: 4000}, // the same, with room from the start
 	{name: "sudden-strong", length: 10 * s, reads: 12_000, writes: 4000, strong: true},
+	{name: "sudden-sdk", length: 10 * s, reads: 12_000, writes: 4000, sdk: true},
+	{name: "twice", length: 10 * s, reads: 24_000, writes: 8000},
+	// The same as the sudden ones, with room from the start.
+	{name: "provisioned", provisioned: [2]int64{12_000, 8000}, idle: 3 * s, length: 10 * s, reads: 12_000, writes: 4000},
+	{name: "provisioned-sdk", provisioned: [2]int64{12_000, 8000}, idle: 3 * s, length: 10 * s, reads: 12_000, writes: 4000, sdk: true},
 }
 
 type manifest struct {
@@ -73,7 +81,7 @@ func main() {
 	must(json.Unmarshal(text, &m))
 	for _, r := range rows {
 		if len(os.Args) == 2 || slices.Contains(os.Args[2:], r.name) {
-			r.play(r.connect(m))
+			r.play(connect(m))
 		}
 	}
 }
@@ -88,8 +96,8 @@ func (c counting) Do(r *http.Request) (*http.Response, error) {
 	return c.HTTPClient.Do(r)
 }
 
-// connect changes only the size of the SDK's pool, since one process stands for a fleet. Its retries, and their quota, are the default.
-func (r row) connect(m manifest) (clients []*dynamodb.Client) {
+// connect changes only the size of the SDK's pool. Its retries, and their quota, are the default.
+func connect(m manifest) (clients []*dynamodb.Client, leans []*lean) {
 	for _, p := range m.Processes {
 		if p.Role != "router" {
 			continue
@@ -100,18 +108,15 @@ func (r row) connect(m manifest) (clients []*dynamodb.Client) {
 				return aws.Credentials{AccessKeyID: m.AccessKey, SecretAccessKey: m.SecretKey}, nil
 			}),
 			HTTPClient: counting{awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-				t.MaxIdleConns, t.MaxIdleConnsPerHost, t.MaxConnsPerHost = 2048, 2048, 2048
+				t.MaxIdleConns, t.MaxIdleConnsPerHost, t.MaxConnsPerHost = pool, pool, pool
 			})},
 		}
-		if r.noMore {
-			options.Retryer = aws.NopRetryer{}
-		}
-		clients = append(clients, dynamodb.New(options))
+		clients, leans = append(clients, dynamodb.New(options)), append(leans, newLean(m, p.Address))
 	}
-	return clients
+	return clients, leans
 }
 
-func (r row) play(clients []*dynamodb.Client) {
+func (r row) play(clients []*dynamodb.Client, leans []*lean) {
 	ctx, table := context.Background(), aws.String(fmt.Sprint(r.name, rand.Uint32()))
 	in := &dynamodb.CreateTableInput{
 		TableName: table, BillingMode: types.BillingModePayPerRequest,
@@ -136,7 +141,11 @@ func (r row) play(clients []*dynamodb.Client) {
 		due := began.Add(time.Duration(i) * s / time.Duration(rate))
 		time.Sleep(time.Until(due))
 		calls.Go(func() {
-			errs[i] = r.call(ctx, clients[i%len(clients)], table, rand.IntN(rate) < r.writes)
+			if write := rand.IntN(rate) < r.writes; r.sdk {
+				errs[i] = r.call(ctx, clients[i%len(clients)], table, write)
+			} else {
+				errs[i] = leans[i%len(leans)].call(*table, write, r.strong)
+			}
 			took[i] = time.Since(due)
 		})
 	}
@@ -160,10 +169,14 @@ func (r row) play(clients []*dynamodb.Client) {
 	must(err)
 }
 
-// call checks each answer. An item's value follows from its key, so a read finds that or nothing.
+func randomKey() string { return "player-" + strconv.Itoa(rand.IntN(1_000_000)) }
+
+// valueOf lets every answer be checked: a read finds this or nothing.
+func valueOf(key string) string { return fmt.Sprintf("%-200s", key) }
+
 func (r row) call(ctx context.Context, db *dynamodb.Client, table *string, write bool) error {
-	key := &types.AttributeValueMemberS{Value: "player-" + strconv.Itoa(rand.IntN(1_000_000))}
-	value := fmt.Sprintf("%-200s", key.Value)
+	key := &types.AttributeValueMemberS{Value: randomKey()}
+	value := valueOf(key.Value)
 	if write {
 		_, err := db.PutItem(ctx, &dynamodb.PutItemInput{TableName: table, Item: map[string]types.AttributeValue{"pk": key, "v": &types.AttributeValueMemberS{Value: value}}})
 		return err
