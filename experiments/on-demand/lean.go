@@ -76,7 +76,6 @@ func (l *lean) post(target, body string) ([]byte, error) {
 		}
 		c = &connection{conn, bufio.NewReader(conn)}
 	}
-	attempts.Add(1)
 	answer, ok, err := c.exchange(request)
 	if err != nil {
 		return nil, errors.Join(err, c.Close())

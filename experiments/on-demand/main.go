@@ -32,6 +32,7 @@ type row struct {
 	provisioned   [2]int64 // zero: on demand
 	idle, length  time.Duration
 	reads, writes int // a second
+	hot           int // strong reads a second of one key, which are not counted
 	strong        bool
 	sdk           bool // with its default retries; otherwise the lean client
 }
@@ -51,6 +52,8 @@ var rows = []row{
 	{name: "sudden-strong", length: 10 * s, reads: 12_000, writes: 4000, strong: true},
 	{name: "sudden-sdk", length: 10 * s, reads: 12_000, writes: 4000, sdk: true},
 	{name: "twice", length: 10 * s, reads: 24_000, writes: 8000},
+	{name: "bystanders", idle: 3 * s, length: 10 * s, reads: 700, writes: 300, strong: true, hot: 20_000},
+	{name: "no-hot-key", idle: 3 * s, length: 10 * s, reads: 700, writes: 300, strong: true},
 	// The same as the sudden ones, with room from the start.
 	{name: "provisioned", provisioned: [2]int64{12_000, 8000}, idle: 3 * s, length: 10 * s, reads: 12_000, writes: 4000},
 	{name: "provisioned-sdk", provisioned: [2]int64{12_000, 8000}, idle: 3 * s, length: 10 * s, reads: 12_000, writes: 4000, sdk: true},
@@ -59,7 +62,10 @@ var rows = []row{
 type manifest struct {
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
-	Processes []struct{ Role, Address string }
+	Processes []struct {
+		Role, Address string
+		Pid           int
+	}
 }
 
 func must(err error) {
@@ -79,6 +85,9 @@ func main() {
 	must(err)
 	var m manifest
 	must(json.Unmarshal(text, &m))
+	if slices.Contains(os.Args[2:], "idle") {
+		idle(m)
+	}
 	for _, r := range rows {
 		if len(os.Args) == 2 || slices.Contains(os.Args[2:], r.name) {
 			r.play(connect(m))
@@ -137,6 +146,7 @@ func (r row) play(clients []*dynamodb.Client, leans []*lean) {
 	var calls sync.WaitGroup
 	attempts.Store(0)
 	began, cpu := time.Now(), cpuTime()
+	calls.Go(func() { r.flood(leans, *table) })
 	for i := range took {
 		due := began.Add(time.Duration(i) * s / time.Duration(rate))
 		time.Sleep(time.Until(due))
@@ -160,13 +170,27 @@ func (r row) play(clients []*dynamodb.Client, leans []*lean) {
 	slices.Sort(took)
 	ms := func(share float64) int64 { return took[int(share*float64(len(took)-1))].Milliseconds() }
 	fmt.Printf("%-14s %6d of %6d failed (%4.1f%%), %d retries; median %d ms, 99th %d ms, slowest %d ms; the last to take 100 ms came at %.1f s\n", r.name,
-		len(failures), len(took), 100*float64(len(failures))/float64(len(took)), attempts.Load()-int64(len(took)), ms(0.5), ms(0.99), ms(1), float64(lastSlow)/float64(rate))
+		len(failures), len(took), 100*float64(len(failures))/float64(len(took)), max(0, attempts.Load()-int64(len(took))), ms(0.5), ms(0.99), ms(1), float64(lastSlow)/float64(rate))
 	fmt.Printf("  the client used %.1f cores for %.1f s\n", (cpuTime()-cpu).Seconds()/time.Since(began).Seconds(), time.Since(began).Seconds())
 	if len(failures) > 0 {
 		fmt.Printf("  such as: %.260v\n", failures[0])
 	}
 	_, err = clients[0].DeleteTable(ctx, &dynamodb.DeleteTableInput{TableName: table})
 	must(err)
+}
+
+// flood reads the hot key through connections of its own.
+func (r row) flood(others []*lean, table string) {
+	l, began := *others[0], time.Now()
+	l.room, l.idle = make(chan struct{}, pool), make(chan *connection, pool)
+	var calls sync.WaitGroup
+	for i := range r.hot * int(r.length/s) {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * s / time.Duration(r.hot))))
+		calls.Go(func() {
+			_, _ = l.post("DynamoDB_20120810.GetItem", `{"TableName":"`+table+`","ConsistentRead":true,"Key":{"pk":{"S":"final"}}}`) // most are refused
+		})
+	}
+	calls.Wait()
 }
 
 func randomKey() string { return "player-" + strconv.Itoa(rand.IntN(1_000_000)) }
