@@ -16,6 +16,7 @@ wrong answers don't suffer from that. Latencies do.
 - [starvation](starvation.md): a backlog must shut out no key, even a hot one
 - [admission](admission.md): leaders spend the budget, against routers that lease it
 - [admission-rules](admission-rules.md): how admission treats large items, pages and outages, and every queue on the way
+- [on-demand](on-demand.md): half-price reads, and budgets that bring no partitions
 - [scheduler](scheduler.md): one classifier, one queue and one rule for waiting, in place of much of the above
 - [scorecard](scorecard.md): 35 shapes of surge in place of a test for each case, and how each fared at first
 - [announcements](announcements.md): an owner names a surge's keys, in place of a better classifier
