@@ -44,7 +44,8 @@ type Config struct {
 	// Backups lets tables be backed up and restored. It is off by default because only the operator knows a place that control and
 	// every node reach. Set it for any data that must outlive the cluster, or a mistake. That gain has no figure; the cost has: while
 	// backups ran, bystanders' p99 was about twice its calm value. See journal/backups.md.
-	Backups string `placeholder:"URL" help:"Where backups go: file:///PATH, a folder that control and every node share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
+	Backups   string        `placeholder:"URL" help:"Where backups go: file:///PATH, a folder that control and every node share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
+	ShipEvery time.Duration `default:"1m" help:"How often the changes of tables with point-in-time recovery go to --backups. Each time costs every partition of theirs a log entry."`
 
 	TableMetrics int `default:"20" help:"How many of the busiest tables, and of those worst off, get metrics of their own. With 0, no metric names a table."`
 
@@ -59,6 +60,9 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
 	if cfg.Ceiling == 0 || cfg.DefaultBudget == 0 || cfg.SplitBytes == 0 {
 		return errors.New("--ceiling, --default-budget and --split-bytes must be at least 1")
+	}
+	if cfg.ShipEvery < 100*time.Millisecond || cfg.ShipEvery > time.Minute {
+		return errors.New("--ship-every must be from 100ms to 1m")
 	}
 	if err := cfg.Schedule.Check(cfg.Backups); err != nil {
 		return err

@@ -35,6 +35,7 @@ type leader struct {
 	sender      *sender
 	backups     *backups.Manager
 	sets        *backups.Sets
+	shipper     *backups.Shipper
 	maps        *mapsSnapshots
 	status      shared[*wire.ClusterStatus]
 	metrics     *metrics
@@ -239,6 +240,7 @@ func (l *leader) run(commit func(context.Context, map[string][]byte) error, serv
 		l.sender.dispatch(out.Commands)
 		if out.JobsChanged {
 			l.backups.Wake()
+			l.shipper.Wake()
 		}
 		for _, event := range waiting {
 			close(event)

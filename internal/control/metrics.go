@@ -53,6 +53,8 @@ var (
 	fullestGauge     = gauge("fullest_disk_ratio", "How full the fullest node that is up is. No replica is moved to a node beyond 0.8.")
 	heldUpGauge      = gauge("backups_held_up", "Backups, restores and deletions of backups that are failing, and being tried again.")
 	overdueGauge     = gauge("backup_overdue", "1 if the newest complete scheduled backup began more than twice --backup-every ago.")
+	behindGauge      = gauge("recovery_behind_seconds", "Age of the latest restorable time, of the table with point-in-time recovery that is furthest behind.")
+	waitingGauge     = gauge("recovery_waiting_tables", "Tables with point-in-time recovery whose first copy, or first since a gap, has yet to be made.")
 	processesGauge   = gauge("processes", "Routers and control processes, by state: up, waiting or down.", "role", "state")
 	hurtingGauge     = gauge("hurting_tables", "Tables that are unavailable, in whole or part, and others that have requests refused.", "how")
 
@@ -122,6 +124,9 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit(movesGauge, c.Moves)
 	collectRepairs(out, c)
 	emit(heldUpGauge, uint32(len(l.sets.HeldUp())))
+	lag := l.shipper.Lag()
+	emit(behindGauge, uint32(lag.Behind.Seconds()))
+	emit(waitingGauge, uint32(lag.Waiting))
 	var overdue uint32
 	if g.service.cfg.Schedule.Overdue(schedule, g.service.time.date()) {
 		overdue = 1

@@ -88,10 +88,12 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l.sender.others = slices.DeleteFunc(slices.Clone(s.cfg.Control), func(address string) bool { return address == s.cfg.Advertise })
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
 	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date, s.cfg.Control...)
+	l.shipper = backups.NewShipper(l.backups, s.cfg.ShipEvery, s.time.date)
 	var managing sync.WaitGroup
 	err = l.run(term.Commit, func() {
 		managing.Go(func() { l.backups.Run(ctx) })
 		managing.Go(func() { l.sets.Run(ctx) })
+		managing.Go(func() { l.shipper.Run(ctx) })
 		managing.Go(func() { s.member.WatchReach(ctx, term) })
 		s.leader.Store(l)
 		close(opening)
@@ -253,6 +255,9 @@ func (s *service) CreateTable(ctx context.Context, table *wire.Table) (*wire.Tab
 
 func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*wire.Table, error) {
 	return s.changeTable(ctx, update.Name, func(st *controller.Controller, now time.Duration, _ uint64) (*wire.Table, error) {
+		if update.GetRecoveryDays() > 0 && s.backups == nil {
+			return nil, backups.ErrNoStore
+		}
 		return st.UpdateTable(now, update)
 	})
 }

@@ -33,7 +33,7 @@ func (s *service) describeCluster(l *leader) (_ *wire.ClusterStatus, rest time.D
 	cluster, err := decide(l.ctx, l, func(_ *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
 		began := time.Now()
 		cluster := census.Status(now)
-		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, l.sets.HeldUp()
+		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, append(l.sets.HeldUp(), l.shipper.HeldUp()...)
 		cluster.ExpiryLateSeconds = uint64(s.time.lateness() / time.Second)
 		took += time.Since(began)
 		return cluster, nil

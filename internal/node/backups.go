@@ -14,14 +14,15 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/background"
 	"heatsink/internal/node/partition"
+	"heatsink/internal/node/shard"
 	"heatsink/internal/rpc/wire"
 )
 
-func newBackupAgent(n *node, registry prometheus.Registerer) *agent.Agent {
-	a := agent.New(backupHost{n}, n.payer(background.Backups))
-	for direction, bytes := range map[string]func() uint64{"exported": a.Exported.Load, "loaded": a.Loaded.Load} {
+func newBackupAgent(n *node, registry prometheus.Registerer) *agent.Shipper {
+	a := &agent.Shipper{Agent: agent.New(backupHost{n}, n.payer(background.Backups)), Fetch: backupHost{n}.fetch, Pay: n.payer(background.Shipping)}
+	for direction, bytes := range map[string]func() uint64{"exported": a.Exported.Load, "loaded": a.Loaded.Load, "shipped": a.Shipped.Load} {
 		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
-			Name: "heatsink_node_backup_bytes_total", Help: "Bytes of items written to backups, and loaded from them.",
+			Name: "heatsink_node_backup_bytes_total", Help: "Bytes of items written to backups, loaded from them, and shipped for point-in-time recovery.",
 			ConstLabels: prometheus.Labels{"direction": direction},
 		}, func() float64 { return float64(bytes()) })
 	}
@@ -32,20 +33,35 @@ func newBackupAgent(n *node, registry prometheus.Registerer) *agent.Agent {
 type backupHost struct{ node *node }
 
 func (h backupHost) Snapshot(ctx context.Context, table uint64, hashes keyspace.Range, cut *wire.Cut) (agent.Snapshot, error) {
-	type result struct {
-		snapshot *partition.Snapshot
-		err      error
+	snapshot, err := borrow(ctx, h.node, table, func(s *shard.Shard, now time.Duration, done func(*partition.Snapshot, error)) {
+		s.SnapshotItems(now, table, hashes, cut, done)
+	})
+	if errors.Is(err, partition.ErrCutGone) {
+		return nil, status.Error(codes.Aborted, err.Error())
 	}
-	w, results, gone := h.node.workerOf(table), make(chan result), make(chan struct{})
+	return snapshot, err
+}
+
+func (h backupHost) fetch(ctx context.Context, order *wire.ShipOrder) (agent.Cargo, error) {
+	return borrow(ctx, h.node, order.Table, func(s *shard.Shard, now time.Duration, done func(*partition.Cargo, error)) { s.Ship(now, order, done) })
+}
+
+// borrow asks a table's shard for something that must be closed, and closes it if it comes too late.
+func borrow[T interface{ Close() }](ctx context.Context, n *node, table uint64, ask func(*shard.Shard, time.Duration, func(T, error))) (none T, _ error) {
+	type result struct {
+		loan T
+		err  error
+	}
+	w, results, gone := n.workerOf(table), make(chan result), make(chan struct{})
 	defer close(gone)
 	w.inbox.post(func(now time.Duration) {
-		w.shard.SnapshotItems(now, table, hashes, cut, func(snapshot *partition.Snapshot, err error) {
-			h.node.tasks.Go(func() {
+		ask(w.shard, now, func(loan T, err error) {
+			n.tasks.Go(func() {
 				select {
-				case results <- result{snapshot, err}:
+				case results <- result{loan, err}:
 				case <-gone:
 					if err == nil {
-						snapshot.Close()
+						loan.Close()
 					}
 				}
 			})
@@ -53,12 +69,9 @@ func (h backupHost) Snapshot(ctx context.Context, table uint64, hashes keyspace.
 	})
 	select {
 	case r := <-results:
-		if errors.Is(r.err, partition.ErrCutGone) {
-			return nil, status.Error(codes.Aborted, r.err.Error())
-		}
-		return r.snapshot, r.err
+		return r.loan, r.err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return none, ctx.Err()
 	}
 }
 

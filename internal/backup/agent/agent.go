@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"heatsink/internal/backup/archive"
+	"heatsink/internal/backup/shipped"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
@@ -45,6 +46,8 @@ type Snapshot interface {
 	// EachRecord does the same for the records of request IDs up to a hash, in no order. Dedup describes them, and is nil if there are none.
 	EachRecord(last uint64, visit func(item.Entry) bool)
 	Dedup() *wire.Dedup
+	// Clocks returns a base's, as in wire.BackupSegment.
+	Clocks() (clockUs, latestUs uint64)
 	Close()
 }
 
@@ -104,7 +107,11 @@ func (a *Agent) Export(ctx context.Context, req *wire.ExportRequest) (*wire.Back
 		return nil, err
 	}
 	defer snapshot.Close()
-	return a.export(ctx, snapshot, to.NewWriter(req.Backup), segmentBytes)
+	segment, err := a.export(ctx, snapshot, to.NewWriter(req.Backup), segmentBytes)
+	if shipped.IsBase(req.Backup) {
+		segment.ClockUs, segment.LatestUs = snapshot.Clocks()
+	}
+	return segment, err
 }
 
 // export never stops within a hash, so that the items of one partition key are all of one moment.

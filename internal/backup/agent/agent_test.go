@@ -99,3 +99,5 @@ func TestNothingIsWrittenWhereControlWillNotLook(t *testing.T) {
 		t.Error("it wrote to a folder in which no backup was begun")
 	}
 }
+
+func (n *fakeNode) Clocks() (clockUs, latestUs uint64) { return 0, 0 }

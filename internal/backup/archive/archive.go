@@ -208,8 +208,20 @@ func (a *Archive) PutTombstone(ctx context.Context, id string) error {
 	return err
 }
 
+// DeleteData removes the files of a backup that was never published.
+func (a *Archive) DeleteData(ctx context.Context, id string) error { return a.deleteData(ctx, id, nil) }
+
+// DeleteFolder removes every object under a folder of the bucket.
+func (a *Archive) DeleteFolder(ctx context.Context, folder string) error {
+	return a.deleteUnder(ctx, folder, nil)
+}
+
 func (a *Archive) deleteData(ctx context.Context, id string, keep map[string]bool) error {
-	files, err := a.bucket.List(ctx, dataFolder(id))
+	return a.deleteUnder(ctx, dataFolder(id), keep)
+}
+
+func (a *Archive) deleteUnder(ctx context.Context, folder string, keep map[string]bool) error {
+	files, err := a.bucket.List(ctx, folder)
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,12 @@ func (s *Store) Rounds(ctx context.Context) (map[uint64][]uint64, error) {
 	return rounds, err
 }
 
+// CheckManifest fails with fs.ErrNotExist if that round has none. It reads next to nothing.
+func (s *Store) CheckManifest(ctx context.Context, line, round uint64) error {
+	_, err := s.bucket.GetPart(ctx, manifestName(line, round), 0, 1)
+	return err
+}
+
 // Manifest fails with fs.ErrNotExist if that round has none.
 func (s *Store) Manifest(ctx context.Context, line, round uint64) (*wire.ShippingManifest, error) {
 	name := manifestName(line, round)
@@ -82,25 +88,37 @@ func (s *Store) heads(ctx context.Context) (heads []*wire.ShippingManifest, dama
 	// A line's rounds go on from its ancestors', so it comes before those that it has superseded, and they need not be read.
 	superseded := map[uint64]uint64{}
 	for _, line := range slices.SortedFunc(maps.Keys(lines), func(a, b uint64) int { return cmp.Compare(lines[b][0], lines[a][0]) }) {
-		var unsound error
-		for _, round := range lines[line] {
-			if round <= superseded[line] {
-				unsound = nil
-				break
-			}
-			var m *wire.ShippingManifest
-			if m, unsound = s.Manifest(ctx, line, round); unsound == nil {
-				heads = append(heads, m)
-				for _, a := range m.Ancestors {
-					superseded[a.Line] = max(superseded[a.Line], a.Round)
-				}
-				break
-			} else if !errors.Is(unsound, archive.ErrDamaged) {
-				return nil, unsound
+		m, err := s.firstSound(ctx, line, slices.DeleteFunc(lines[line], func(round uint64) bool { return round <= superseded[line] }))
+		switch {
+		case errors.Is(err, archive.ErrDamaged):
+			damage = err
+		case err != nil:
+			return nil, err
+		case m != nil:
+			heads = append(heads, m)
+			for _, a := range m.Ancestors {
+				superseded[a.Line] = max(superseded[a.Line], a.Round)
 			}
 		}
-		damage = cmp.Or(damage, unsound)
 	}
 	slices.SortStableFunc(heads, func(a, b *wire.ShippingManifest) int { return cmp.Compare(b.WrittenMs, a.WrittenMs) })
 	return heads, damage
+}
+
+// Latest returns a line's latest sound manifest, or nil if it has no manifest. It fails with archive.ErrDamaged if all are.
+func (s *Store) Latest(ctx context.Context, line uint64) (*wire.ShippingManifest, error) {
+	lines, err := s.Rounds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.firstSound(ctx, line, lines[line])
+}
+
+func (s *Store) firstSound(ctx context.Context, line uint64, rounds []uint64) (m *wire.ShippingManifest, err error) {
+	for _, round := range rounds {
+		if m, err = s.Manifest(ctx, line, round); !errors.Is(err, archive.ErrDamaged) {
+			break
+		}
+	}
+	return m, err
 }

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 
@@ -111,4 +113,51 @@ func Thin(rows []*wire.HistoryRow) []*wire.HistoryRow {
 		kept = append(kept, row)
 	}
 	return kept
+}
+
+// A Hold packs what one node ships for one call, on the shelves that it needs.
+type Hold struct {
+	store   *Store
+	req     *wire.ShipRequest
+	packers map[uint32]*Packer
+}
+
+// NewHold returns one that asks nothing of the store until it has rows.
+func (s *Store) NewHold(req *wire.ShipRequest) *Hold {
+	return &Hold{store: s, req: req, packers: map[uint32]*Packer{}}
+}
+
+// AddRows is that of a Packer.
+func (h *Hold) AddRows(ctx context.Context, shelf uint32, rows []*wire.HistoryRow) ([]*wire.ShippedSection, error) {
+	if len(h.packers) == 0 {
+		if err := h.checkShared(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if h.packers[shelf] == nil {
+		h.packers[shelf] = h.store.NewPacker(h.req.Line, shelf, h.req.Round)
+	}
+	return h.packers[shelf].AddRows(ctx, rows)
+}
+
+// Flush is that of a Packer.
+func (h *Hold) Flush(ctx context.Context) error {
+	if len(h.packers) == 0 {
+		return nil
+	}
+	for _, p := range h.packers {
+		if err := p.Flush(ctx); err != nil {
+			return err
+		}
+	}
+	return h.checkShared(ctx)
+}
+
+// checkShared keeps a node from writing where control won't look, as in a folder that isn't mounted, or has ceased to be.
+func (h *Hold) checkShared(ctx context.Context) error {
+	err := h.store.CheckManifest(ctx, h.req.Line, h.req.LastRound)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.New("it can't see control's last manifest: a file:// location must be shared by control and every node")
+	}
+	return err
 }

@@ -30,10 +30,13 @@ import (
 )
 
 // A Store is the histories in one bucket. It is safe for concurrent use.
-type Store struct{ bucket bucket.Bucket }
+type Store struct {
+	archive *archive.Archive
+	bucket  bucket.Bucket
+}
 
 // In returns the histories that lie beside an archive's backups.
-func In(a *archive.Archive) *Store { return &Store{a.Bucket()} }
+func In(a *archive.Archive) *Store { return &Store{a, a.Bucket()} }
 
 const basePrefix = "base-"
 
@@ -41,10 +44,10 @@ const baseFormat = basePrefix + "%016x-%d-%016x"
 
 func baseID(line, round, table uint64) string { return fmt.Sprintf(baseFormat, line, round, table) }
 
-// originOf returns the line and the round that began a base.
-func originOf(id string) (line, round uint64) {
-	_, _ = fmt.Sscanf(id, baseFormat, &line, &round, new(uint64)) // or else it is of no known line
-	return line, round
+// originOf is the inverse of baseID. It returns zeros for no ID.
+func originOf(id string) (line, round, table uint64) {
+	_, _ = fmt.Sscanf(id, baseFormat, &line, &round, &table)
+	return line, round, table
 }
 
 // IsBase tells a base's ID from a backup's.

@@ -28,7 +28,8 @@ const (
 )
 
 var (
-	errNoStore  = status.Error(codes.InvalidArgument, noStore)
+	// ErrNoStore answers whatever needs a store.
+	ErrNoStore  = status.Error(codes.InvalidArgument, noStore)
 	errNotFound = status.Error(codes.NotFound, "there is no such backup")
 )
 
@@ -69,7 +70,7 @@ func (m *Manager) change(ctx context.Context, f func(*controller.Controller, tim
 // Create starts a backup.
 func (m *Manager) Create(ctx context.Context, origin *wire.Origin, wallMs int64, request *wire.NewBackup) (backup *wire.Backup, err error) {
 	if m.store == nil {
-		return nil, errNoStore
+		return nil, ErrNoStore
 	}
 	var made *wire.BackupName // by an earlier attempt
 	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {

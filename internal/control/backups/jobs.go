@@ -221,30 +221,35 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 			return leaders, err
 		},
 		note: func(err error) { m.note(job, err) },
-		step: func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error) {
-			turn := turns.at(address)
-			if err := turn.Acquire(ctx, 1); err != nil {
-				return 0, err
-			}
-			defer turn.Release(1)
-			c.calling.Add(1)
-			defer c.calling.Add(-1)
-			var segment *wire.BackupSegment
-			agent, err := m.dial(address)
-			if err == nil {
-				segment, err = step(ctx, agent, hashes)
-			}
-			if err != nil {
-				return 0, fmt.Errorf("node %s: %s", address, status.Convert(err).Message())
-			}
-			unrecorded.add(segment)
-			return segment.Last, nil
-		},
+		step: c.stepBy(m.dial, turns, unrecorded, step),
 	}
 	if err := c.run(ctx); err != nil {
 		return nil, err
 	}
 	return m.progress(ctx, job, unrecorded.take())
+}
+
+// stepBy returns a step that waits for its turn at the node, and keeps what that has done.
+func (c *coverage) stepBy(dial func(string) (wire.BackupAgentClient, error), turns *turns, done *segmentList, step copyStep) func(context.Context, string, keyspace.Range) (uint64, error) {
+	return func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error) {
+		turn := turns.at(address)
+		if err := turn.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer turn.Release(1)
+		c.calling.Add(1)
+		defer c.calling.Add(-1)
+		var segment *wire.BackupSegment
+		agent, err := dial(address)
+		if err == nil {
+			segment, err = step(ctx, agent, hashes)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("node %s: %s", address, status.Convert(err).Message())
+		}
+		done.add(segment)
+		return segment.Last, nil
+	}
 }
 
 // A segmentList is safe for concurrent use.

@@ -26,7 +26,10 @@ import (
 // Each of a table's segments holds one item, and takes a second to copy.
 const segmentsInTable, hashesInSegment = 64, 1 << 58
 
-type slowAgent struct{ losesItems atomic.Bool }
+type slowAgent struct {
+	wire.BackupAgentClient
+	losesItems atomic.Bool
+}
 
 func (*slowAgent) Export(ctx context.Context, r *wire.ExportRequest, _ ...grpc.CallOption) (*wire.BackupSegment, error) {
 	wait.For(ctx, time.Second)

@@ -1,6 +1,7 @@
 // Package backups is control's part in backups. It answers the calls about them (calls.go), and works
 // through the jobs that the catalog holds (jobs.go) by having partitions' leaders do the copying (cover.go).
 // A backup of all tables is a set of such jobs, started a few at a time (sets.go, set_calls.go), by a call or on a schedule (schedule.go).
+// For point-in-time recovery, it has tables' changes shipped to the same store (shipping.go).
 //
 // The catalog holds a job's progress too. After an election the new manager copies again only the segments that
 // were in hand, which is safe because files never change and loading an item twice is loading it once.

@@ -25,7 +25,7 @@ var errNoSet = status.Error(codes.NotFound, "there is no such backup set")
 // Create starts a backup of all tables.
 func (s *Sets) Create(ctx context.Context, origin *wire.Origin, wallMs int64, name string) (*wire.BackupSet, error) {
 	if s.m.store == nil {
-		return nil, errNoStore
+		return nil, ErrNoStore
 	}
 	set := &wire.BackupSet{Id: archive.NewID(wallMs, origin.Call), Name: name, CreatedMs: wallMs}
 	return s.once(ctx, origin, set, func(sets *controller.BackupSets, now time.Duration) error {
@@ -74,7 +74,7 @@ func (s *Sets) once(ctx context.Context, origin *wire.Origin, set *wire.BackupSe
 // inProgress is current, as a caller is to see it. It must be read before the archive is, since work on a set ends only after it has changed that.
 func (s *Sets) inProgress(ctx context.Context) (*wire.BackupSet, error) {
 	if s.m.store == nil {
-		return nil, errNoStore
+		return nil, ErrNoStore
 	}
 	set, jobs, err := s.current(ctx)
 	if set != nil {

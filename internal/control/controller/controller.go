@@ -57,6 +57,7 @@ type Controller struct {
 	Backups     *Backups
 	BackupSets  *BackupSets
 	BackupCuts  *BackupCuts
+	Shipping    *Shipping
 	Limits      *Limits
 	Losses      *Losses
 	Levels      *Levels
@@ -148,6 +149,7 @@ func newController(cfg Config) *Controller {
 	s.enlargements = &enlargements{byTable: map[*table]*enlargement{}, tables: s.tables, placement: s.placement, take: s.takeStep}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, streams: s.streams, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
+	s.Shipping = &Shipping{founding: cfg.Founding, random: cfg.Rand, tables: s.tables, levels: s.Levels, out: s.out}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
 	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), cuts: cuts, backups: s.Backups, tables: s.tables, levels: s.Levels, out: s.out}
 	s.BackupCuts = &BackupCuts{keepers: map[*partition]bool{}, numbers: cuts, backups: s.Backups, sets: s.BackupSets, tables: s.tables, out: s.out}

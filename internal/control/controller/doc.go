@@ -51,6 +51,7 @@
 //   - Backups: the backups that are being written, deleted or restored, and how far each has got.
 //   - BackupSets: the backup of all tables that is under way, and its schedule.
 //   - BackupCuts: the partitions that keep old rows for a backup, until none needs them.
+//   - Shipping: the tables with point-in-time recovery, and the number of the latest round (shipping.go).
 //
 // Recovery from an old or empty catalog, and from lost disks, in recovery_*.go.
 //

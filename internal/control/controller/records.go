@@ -25,6 +25,7 @@ const (
 	archiveKey           = "archive"
 	lastCutKey           = "last-cut"
 	backupSetsKey        = "backup-sets"
+	shippingKey          = "shipping"
 	forgottenKey         = "forgotten"
 	decisionsPrefix      = "decisions/"       // a batch's number
 	earlierWritesPrefix  = "earlier-writes/"  // a table's name
@@ -182,6 +183,9 @@ func (s *Controller) load(r record) (err error) {
 		return s.BackupCuts.numbers.load(value)
 	case key == backupSetsKey:
 		return s.BackupSets.record.UnmarshalVT(value)
+	case key == shippingKey:
+		s.Shipping.record = new(wire.ShippingRecord)
+		return s.Shipping.record.UnmarshalVT(value)
 	case key == forgottenKey:
 		return s.decisions.forgotten.UnmarshalVT(value)
 	case prefix+"/" == earlierDatesPrefix:

@@ -164,7 +164,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta), requireForImport(now, s.Levels, meta)); err != nil {
 		return nil, err
 	}
-	if err := s.streams.apply(now, update.Stream, t, meta); err != nil {
+	if err := cmp.Or(s.streams.apply(now, update.Stream, t, meta), s.Shipping.apply(now, update.RecoveryDays, meta)); err != nil {
 		return nil, err
 	}
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {

@@ -16,6 +16,8 @@ import (
 
 const (
 	defaultStreamHours, maxStreamHours = 24, 168
+	// keptForShipping is the retention of rows that no stream reads. Any that aren't shipped stay longer. Partitions trim eight times in a retention.
+	keptForShipping = 16 * time.Minute
 	// maxStreams bounds a table's record, which each of its partitions logs. Disabled streams count until their records are too old.
 	maxStreams = 100
 	// reviewStreamsEvery paces a look at every partition of the tables that have streams.
@@ -44,15 +46,16 @@ func keptFor(meta *wire.Table) time.Duration {
 // imagesFor has the views that can do with fewer than both. An old image is kept as a patch to the new.
 var imagesFor = map[wire.Stream_View]wire.Images{wire.Stream_KEYS_ONLY: wire.Images_NO_IMAGES, wire.Stream_NEW_IMAGE: wire.Images_ONLY_NEW_IMAGES}
 
-// historySettings returns what the table's partitions must know of its streams.
+// historySettings returns what the table's partitions must know of its streams, and of its recovery.
 func historySettings(meta *wire.Table) *wire.HistorySettings {
 	s := meta.Streams
-	if s.GetEra() == 0 {
+	if s.GetEra() == 0 && meta.RecoveryDays == nil {
 		return nil
 	}
-	settings := &wire.HistorySettings{Era: s.Era, OldestEra: s.Era, KeepS: uint32(keptFor(meta).Seconds())}
-	if len(s.All) > 0 {
-		settings.OldestEra = s.All[0].Eras[0].Id
+	era := max(s.GetEra(), 1) // a stream that comes later has a higher one
+	settings := &wire.HistorySettings{Era: era, OldestEra: era, KeepS: uint32(keptForShipping.Seconds()), Shipped: meta.GetRecoveryDays() > 0}
+	if len(s.GetAll()) > 0 {
+		settings.OldestEra, settings.KeepS = s.All[0].Eras[0].Id, uint32(keptFor(meta).Seconds())
 	}
 	if enabled := s.Enabled(); enabled != nil {
 		settings.Shards, settings.Images = enabled.LastEra().Shards, imagesFor[enabled.View]

@@ -22,6 +22,8 @@ const (
 	ReceivingSnapshots
 	// Backups include restores.
 	Backups
+	// Shipping is of tables' recent changes, for point-in-time recovery. It must keep up whatever backups do.
+	Shipping
 	// largeWrites are those of hot keys. They have clients, so they are refused instead of being slowed.
 	largeWrites
 	kinds

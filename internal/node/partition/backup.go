@@ -19,6 +19,8 @@ type Snapshot struct {
 	dedup   *wire.Dedup
 	hashes  keyspace.Range
 
+	clockUs, latestUs uint64
+
 	undo  store.View // nil if nothing is to be undone
 	table uint64
 	scope wire.Cut_Scope
@@ -30,8 +32,8 @@ var ErrCutGone = errors.New("the partition is no longer at the backup's cut")
 var errDisputed = errors.New(`an item's replicas differed, and a backup can hold only one copy: choose it with "heatsink disputes"`)
 
 // TakeSnapshot freezes what has been committed to the engine. The views are of one moment, since only the caller writes this partition.
-// If there is a cut, the partition must have logged it, and have no lock left from before it.
-func TakeSnapshot(engine store.Engine, st *wire.PartitionState, hashes keyspace.Range, cut *wire.Cut) (*Snapshot, error) {
+// If there is a cut, the partition must have logged it, and have no lock left from before it. The engine must have all up to clockUs.
+func TakeSnapshot(engine store.Engine, st *wire.PartitionState, hashes keyspace.Range, cut *wire.Cut, clockUs uint64) (*Snapshot, error) {
 	at := wire.Cuts(st.Cuts).In(cut.GetScope())
 	if cut != nil && (at.GetNumber() != cut.Number || at.GetStage() == wire.Cut_RELEASED) {
 		return nil, ErrCutGone
@@ -40,7 +42,7 @@ func TakeSnapshot(engine store.Engine, st *wire.PartitionState, hashes keyspace.
 		return nil, errDisputed
 	}
 	view := func(prefix []byte) store.View { return engine.View([]store.Span{store.Hashes(prefix, hashes)}) }
-	s := &Snapshot{view: view(store.Items.Key(st.Desc.Table)), dedup: st.Dedup.CloneVT(), hashes: hashes, table: st.Desc.Table}
+	s := &Snapshot{view: view(store.Items.Key(st.Desc.Table)), dedup: st.Dedup.CloneVT(), hashes: hashes, clockUs: clockUs, latestUs: st.TimestampUs, table: st.Desc.Table}
 	for volume := range uint32(volumes) {
 		s.records[volume] = view(volumePrefix(st.Desc.Table, volume))
 	}
@@ -52,6 +54,9 @@ func TakeSnapshot(engine store.Engine, st *wire.PartitionState, hashes keyspace.
 
 // Hashes returns those whose items it holds.
 func (s *Snapshot) Hashes() keyspace.Range { return s.hashes }
+
+// Clocks returns a timestamp up to which it has every change, and one after which it has none.
+func (s *Snapshot) Clocks() (clockUs, latestUs uint64) { return s.clockUs, s.latestUs }
 
 // Each visits the items in order, with their sizes, until visit returns false.
 func (s *Snapshot) Each(visit func(e item.Entry, size int) bool) {

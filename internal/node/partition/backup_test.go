@@ -19,7 +19,7 @@ func TestARestoredTableKnowsTheRequestIDsOfItsBackup(t *testing.T) {
 	tb.wait(12 * time.Minute)
 	expect(t, tb.do(newer.signed(tb.now())), counted(3))
 
-	snapshot := must(TakeSnapshot(tb.parts[0].disk, tb.parts[0].state, keyspace.All, nil))
+	snapshot := must(TakeSnapshot(tb.parts[0].disk, tb.parts[0].state, keyspace.All, nil, 0))
 	defer snapshot.Close()
 	var items, records item.Packed
 	snapshot.Each(func(e item.Entry, _ int) bool { items = items.Append(e); return true })

@@ -18,11 +18,12 @@ type layout struct {
 	globalIDs    []uint64
 	history      bool        // its writes are filed
 	images       wire.Images // with these
+	patched      bool        // and with patches, which only a stream reads
 }
 
 func layoutOf(st *wire.PartitionState) layout {
 	indexed := st.Settings.GetIndexed()
-	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed), history: Files(st), images: st.History.GetImages()}
+	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed), history: Files(st), images: imagesOf(st.History), patched: st.History.GetShards() > 0}
 	for _, f := range indexed.GetFeeds() {
 		l.addGlobal(indexed, f)
 	}
@@ -56,6 +57,9 @@ func (l layout) written(key item.Key, old, next row) *wire.Change {
 
 // patch leads from what a row keeps of a write's new item to what it keeps of the old.
 func (l layout) patch(old, next item.Item) []byte {
+	if !l.patched {
+		return nil
+	}
 	return history.AppendPatch(nil, imageOf(old, l.images == wire.Images_BOTH_IMAGES), imageOf(next, l.images != wire.Images_NO_IMAGES))
 }
 

@@ -26,7 +26,7 @@ func (t *table) moveTo(cut *wire.Cut) {
 func (t *table) copyAt(cut *wire.Cut) []string {
 	var items, records []string
 	for _, p := range t.parts {
-		s := must(TakeSnapshot(p.disk, p.state, p.state.Desc.Range(), cut))
+		s := must(TakeSnapshot(p.disk, p.state, p.state.Desc.Range(), cut, 0))
 		s.Each(func(e item.Entry, size int) bool {
 			items = append(items, fmt.Sprint(e.Hash, e.Key, e.Item, size))
 			return true
@@ -106,7 +106,7 @@ func TestACutThatIsGoneNeverComesBack(t *testing.T) {
 		for _, to := range []*wire.Cut{cut, next, cut} {
 			p.moveTo(to)
 		}
-		if _, err := TakeSnapshot(p.disk, p.state, keyspace.All, cut); !errors.Is(err, ErrCutGone) {
+		if _, err := TakeSnapshot(p.disk, p.state, keyspace.All, cut, 0); !errors.Is(err, ErrCutGone) {
 			t.Errorf("after %v: got %v", next, err)
 		}
 	}

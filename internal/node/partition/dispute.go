@@ -76,6 +76,7 @@ func applyDispute(w store.Writer, st *wire.PartitionState, cmd *wire.DisputeComm
 			w.Set(at, marshal(it.Dispute))
 		} else {
 			w.Delete(at)
+			BreakWindow(st) // no row says which copy was chosen
 		}
 	}
 	st.Comparison = comparisonOf(st)

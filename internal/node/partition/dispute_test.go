@@ -117,7 +117,7 @@ func TestOnlyWhatComesToADisputedItemIsRefused(t *testing.T) {
 	byN := new(wire.IndexRead)
 	expect(t, between(9, 11, byN) && between(19, 21, byN), true) // either copy may be right
 	expect(t, between(0, 9, byN) || between(21, 40, byN), false)
-	if _, err := TakeSnapshot(p.disk, p.state, keyspace.All, nil); err != errDisputed {
+	if _, err := TakeSnapshot(p.disk, p.state, keyspace.All, nil, 0); err != errDisputed {
 		t.Errorf("a backup got %v", err)
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A table with a stream files a row for each entry's writes to an item (package history). The leader has made the row's patches,
-// so applying still reads nothing. history_read.go reads the rows, and history_trim.go deletes them.
+// A table with a stream or with point-in-time recovery files a row for each entry's writes to an item (package history). The leader has made the row's patches,
+// so applying still reads nothing. history_read.go reads the rows, history_ship.go ships them, and history_trim.go deletes them.
 
 // A run is the rows of one home and era.
 type run struct{ table, home, era uint64 }
@@ -56,6 +56,7 @@ func followEra(st *wire.PartitionState) {
 	if settings := st.Settings.GetHistory(); settings.GetEra() > st.History.GetEra() {
 		beginEra(st, settings.Era, settings.Shards, settings.Images)
 	}
+	followShipping(st)
 }
 
 func beginEra(st *wire.PartitionState, era uint64, shards uint32, images wire.Images) {
@@ -63,6 +64,9 @@ func beginEra(st *wire.PartitionState, era uint64, shards uint32, images wire.Im
 	st.History = cmp.Or(st.History, new(wire.HistoryState))
 	for _, v := range st.History.Volumes {
 		v.Era = cmp.Or(v.Era, st.History.Era)
+	}
+	if s := st.History.Shipping; s != nil {
+		s.EarlierErasUs = st.History.LatestUs
 	}
 	st.History.Era, st.History.Shards, st.History.Images = era, shards, images
 }
@@ -76,8 +80,11 @@ func fileRow(w store.Writer, st *wire.PartitionState, row *wire.HistoryRow) {
 	h, firstUs := st.History, st.TimestampUs+1
 	st.TimestampUs += uint64(row.Records)
 	h.LatestUs = st.TimestampUs
-	key := run{st.Desc.Table, homeOf(row.Hash, st.Desc.Range(), h.Shards), h.Era}.key(st.TimestampUs)
-	volumeOfRow(st, firstUs).Bytes += int64(len(key) + row.SizeVT())
+	key := run{st.Desc.Table, homeOf(row.Hash, st.Desc.Range(), max(h.Shards, 1)), h.Era}.key(st.TimestampUs)
+	volume := volumeOfRow(st, firstUs)
+	if volume.Bytes += int64(len(key) + row.SizeVT()); h.Shipping != nil {
+		volume.LastUs = st.TimestampUs
+	}
 	setRow(w, key, row)
 }
 
@@ -102,7 +109,17 @@ func HistoryBytes(st *wire.PartitionState) (bytes int64) {
 }
 
 // Files reports whether a partition's history grows with its writes. It accepts nil.
-func Files(st *wire.PartitionState) bool { return st.GetHistory().GetShards() > 0 }
+func Files(st *wire.PartitionState) bool {
+	return st.GetHistory().GetShards() > 0 || st.GetHistory().GetShipping() != nil
+}
+
+// imagesOf returns what the partition's rows must have now, for its stream and for recovery.
+func imagesOf(h *wire.HistoryState) wire.Images {
+	if h.GetShipping() != nil && (h.Shards == 0 || h.Images == wire.Images_NO_IMAGES) {
+		return wire.Images_ONLY_NEW_IMAGES
+	}
+	return h.GetImages()
+}
 
 // StoredBytes returns about how large a snapshot of a partition is.
 func StoredBytes(st *wire.PartitionState) int64 { return st.Bytes + HistoryBytes(st) }
@@ -142,6 +159,7 @@ func joinHistories(left, right *wire.PartitionState) {
 	if h == nil {
 		return
 	}
+	joinShipping(h.Shipping, theirs.Shipping)
 	for _, v := range theirs.Volumes {
 		v.LatestMs = left.ClockMs - min(left.ClockMs, right.ClockMs-v.LatestMs) // a merge can only make it younger
 	}

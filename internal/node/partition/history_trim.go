@@ -70,7 +70,7 @@ func boundVolumes(h *wire.HistoryState) {
 			}
 		}
 		older, newer := h.Volumes[at], h.Volumes[at+1]
-		newer.FirstUs, newer.Bytes = min(older.FirstUs, newer.FirstUs), older.Bytes+newer.Bytes
+		newer.FirstUs, newer.LastUs, newer.Bytes = min(older.FirstUs, newer.FirstUs), max(older.LastUs, newer.LastUs), older.Bytes+newer.Bytes
 		if newer.Era = max(cmp.Or(older.Era, h.Era), cmp.Or(newer.Era, h.Era)); newer.Era == h.Era {
 			newer.Era = 0
 		}
@@ -86,13 +86,16 @@ func oldestEraOf(st *wire.PartitionState) uint64 {
 // untilTrim returns how long it is until some rows may go, if there are any.
 func untilTrim(st *wire.PartitionState, clockMs uint64) (ms int64, ok bool) {
 	h, keepMs := st.History, retentionMs(st)
-	if h != nil && oldestEraOf(st) > h.OldestEra {
+	heldMs, oldestEra := heldForShipping(st, clockMs)
+	if h != nil && oldestEra > h.OldestEra {
 		return 0, true
 	}
 	// Time that no entry records is lost with the leader. So an idle partition logs a sweep for each volume's worth.
 	ms = int64(st.ClockMs + keepMs/volumesInRetention - clockMs)
 	for _, v := range h.GetVolumes() {
-		ms = min(ms, int64(v.LatestMs+lifeMs(st)+1-clockMs))
+		if v.LatestMs < heldMs {
+			ms = min(ms, int64(v.LatestMs+lifeMs(st)+1-clockMs))
+		}
 	}
 	return ms, len(h.GetVolumes()) > 0
 }
@@ -104,7 +107,8 @@ func trims(step *wire.TrimStep, h *wire.HistoryState, v *wire.HistoryVolume) boo
 // planTrim reads two keys of each run.
 func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64) *wire.TrimStep {
 	h, throughUs := st.History, st.TimestampUs
-	step := &wire.TrimStep{BeforeMs: clockMs - min(clockMs, lifeMs(st)), OldestEra: oldestEraOf(st)}
+	heldMs, oldestEra := heldForShipping(st, clockMs)
+	step := &wire.TrimStep{BeforeMs: min(clockMs-min(clockMs, lifeMs(st)), heldMs), OldestEra: oldestEra}
 	due := step.OldestEra > h.OldestEra
 	for _, v := range h.Volumes {
 		if trims(step, h, v) {
@@ -168,6 +172,7 @@ func applyTrim(w store.Writer, st *wire.PartitionState, step *wire.TrimStep) {
 		}
 	}
 	h := st.History
+	releaseTrimmed(h, step)
 	h.Volumes = slices.DeleteFunc(h.Volumes, func(v *wire.HistoryVolume) bool { return trims(step, h, v) })
 	if h.OldestEra = step.OldestEra; len(step.Runs) > 0 {
 		st.TimestampUs++

@@ -16,7 +16,7 @@ import (
 func NeedsDate(st *wire.PartitionState, cmd *wire.Command) bool {
 	write := cmd.GetWrite()
 	if write == nil {
-		return cmd.GetTick() != 0 || Files(st) && cmd.GetSweep() != nil
+		return cmd.GetTick() != 0 || cmd.GetShip() != nil || Files(st) && cmd.GetSweep() != nil
 	}
 	for it := range write.Items {
 		if it.Change.GetRecords() > 0 || it.Lock != nil || len(it.Commitments) > 0 || it.AfterUs != 0 {
@@ -26,7 +26,7 @@ func NeedsDate(st *wire.PartitionState, cmd *wire.Command) bool {
 	return false
 }
 
-// stampWrite gives an entry its timestamps, puts the first in its commitments, and files its rows.
+// stampWrite gives an entry its timestamps, puts the first in its commitments and locks, and files its rows.
 func stampWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
 	for it := range cmd.Items {
 		st.TimestampUs = max(st.TimestampUs, it.AfterUs)
@@ -36,11 +36,14 @@ func stampWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 		for _, c := range it.Commitments {
 			c.CommitUs = first
 		}
+		if it.Lock != nil {
+			it.Lock.TimestampUs = first
+		}
 		if it.Change.GetRecords() == 0 || !Files(st) {
 			continue
 		}
 		row := &wire.HistoryRow{Hash: it.Hash, Key: it.Key, Records: it.Change.Records, Patches: it.Change.Patches}
-		row.Item = imageOf(decodeRow(it.Change.Row).item, st.History.Images != wire.Images_NO_IMAGES)
+		row.Item = imageOf(decodeRow(it.Change.Row).item, imagesOf(st.History) != wire.Images_NO_IMAGES)
 		if it.Unlock {
 			row.CommitUs = it.AfterUs
 		} else if st.TimestampUs >= first {

@@ -69,6 +69,7 @@ func decree(old *Replica, order *wire.Salvage) (*wire.PartitionState, *wire.Repl
 	}
 	desc.Members[0].Replica = old.name.Replica
 	partition.ForgetOutcomes(state, order.DateMs)
+	partition.BreakWindow(state)
 	record.Term, record.Vote, record.Seal = record.Term+salvageLeap, 0, nil
 	return state, record
 }

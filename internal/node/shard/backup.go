@@ -31,14 +31,14 @@ func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.R
 			done(nil, err)
 			return
 		}
-		applied := g.held // after a split, the other pieces have logs of their own
+		applied, clockUs := g.held, g.replica.State().TimestampUs // after a split, the other pieces have logs of their own
 		look := func() {
 			if g.held == nil || !applied.Contains(hashes.First) || !g.held.Contains(hashes.First) {
 				done(nil, errNotApplied)
 				return
 			}
 			hashes.Last = min(hashes.Last, applied.Last, g.held.Last)
-			done(partition.TakeSnapshot(s.cfg.Engine, g.replica.State(), hashes, cut))
+			done(partition.TakeSnapshot(s.cfg.Engine, g.replica.State(), hashes, cut, clockUs))
 		}
 		unlocked := func(gone bool) {
 			if gone {

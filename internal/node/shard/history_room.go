@@ -39,8 +39,8 @@ func reportCrowding(h *host, report *wire.NodeReport) {
 
 // refusesForHistory ends a write that adds data, if its table's history has no more room. It reports whether it did. Deletes go on, as on any full disk.
 func refusesForHistory(s *server, g *group, c *call) bool {
-	r, settings := g.replica.AsLeader(), g.replica.State().Settings
-	if c.req.Kind != wire.Request_WRITE || c.req.Step.GetReads() || settings.History.GetShards() == 0 || !r.HasRoom(wire.Fullness_FULL) || !r.Disks().Crowded() {
+	r, kept := g.replica.AsLeader(), g.replica.State().Settings.History
+	if c.req.Kind != wire.Request_WRITE || c.req.Step.GetReads() || kept.GetShards() == 0 && !kept.GetShipped() || !r.HasRoom(wire.Fullness_FULL) || !r.Disks().Crowded() {
 		return false
 	}
 	var write wire.Write

@@ -455,7 +455,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\x0fpartition.proto\"\x9e\x01\n" +
+	"\fbackup.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\x0fpartition.proto\x1a\x0eshipping.proto\"\x9e\x01\n" +
 	"\rExportRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x14\n" +
@@ -489,10 +489,11 @@ const file_backup_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x06R\x04last2\x8a\x01\n" +
+	"\x04last\x18\x05 \x01(\x06R\x04last2\xc7\x01\n" +
 	"\vBackupAgent\x12@\n" +
 	"\x06Export\x12\x1a.heatsink.v1.ExportRequest\x1a\x1a.heatsink.v1.BackupSegment\x129\n" +
-	"\x04Load\x12\x18.heatsink.v1.LoadRequest\x1a\x17.heatsink.v1.LoadResultB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x04Load\x12\x18.heatsink.v1.LoadRequest\x1a\x17.heatsink.v1.LoadResult\x12;\n" +
+	"\x04Ship\x12\x18.heatsink.v1.ShipRequest\x1a\x19.heatsink.v1.ShipResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -516,6 +517,8 @@ var file_backup_proto_goTypes = []any{
 	(*BackupFile)(nil),     // 5: heatsink.v1.BackupFile
 	(*Cut)(nil),            // 6: heatsink.v1.Cut
 	(*Dedup)(nil),          // 7: heatsink.v1.Dedup
+	(*ShipRequest)(nil),    // 8: heatsink.v1.ShipRequest
+	(*ShipResponse)(nil),   // 9: heatsink.v1.ShipResponse
 }
 var file_backup_proto_depIdxs = []int32{
 	6, // 0: heatsink.v1.ExportRequest.cut:type_name -> heatsink.v1.Cut
@@ -526,10 +529,12 @@ var file_backup_proto_depIdxs = []int32{
 	7, // 5: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
 	0, // 6: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
 	1, // 7: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
-	4, // 8: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
-	2, // 9: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
+	8, // 8: heatsink.v1.BackupAgent.Ship:input_type -> heatsink.v1.ShipRequest
+	4, // 9: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
+	2, // 10: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
+	9, // 11: heatsink.v1.BackupAgent.Ship:output_type -> heatsink.v1.ShipResponse
+	9, // [9:12] is the sub-list for method output_type
+	6, // [6:9] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
 	6, // [6:6] is the sub-list for extension extendee
 	0, // [0:6] is the sub-list for field type_name
@@ -542,6 +547,7 @@ func file_backup_proto_init() {
 	}
 	file_cut_proto_init()
 	file_partition_proto_init()
+	file_shipping_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -23,18 +23,21 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	BackupAgent_Export_FullMethodName = "/heatsink.v1.BackupAgent/Export"
 	BackupAgent_Load_FullMethodName   = "/heatsink.v1.BackupAgent/Load"
+	BackupAgent_Ship_FullMethodName   = "/heatsink.v1.BackupAgent/Ship"
 )
 
 // BackupAgentClient is the client API for BackupAgent service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Both calls go to the leader of the partition that holds the first hash, and may be repeated.
+// The calls go to the leader of the partition that holds the first hash, and may be repeated.
 type BackupAgentClient interface {
 	// Export writes out the items from the first hash on. It may stop before the last.
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (*BackupSegment, error)
 	// Load puts the segment's items, as far as its hashes reach, into a table that is being restored.
 	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResult, error)
+	// Ship writes out the recent changes of many partitions.
+	Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*ShipResponse, error)
 }
 
 type backupAgentClient struct {
@@ -65,16 +68,28 @@ func (c *backupAgentClient) Load(ctx context.Context, in *LoadRequest, opts ...g
 	return out, nil
 }
 
+func (c *backupAgentClient) Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*ShipResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShipResponse)
+	err := c.cc.Invoke(ctx, BackupAgent_Ship_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupAgentServer is the server API for BackupAgent service.
 // All implementations must embed UnimplementedBackupAgentServer
 // for forward compatibility.
 //
-// Both calls go to the leader of the partition that holds the first hash, and may be repeated.
+// The calls go to the leader of the partition that holds the first hash, and may be repeated.
 type BackupAgentServer interface {
 	// Export writes out the items from the first hash on. It may stop before the last.
 	Export(context.Context, *ExportRequest) (*BackupSegment, error)
 	// Load puts the segment's items, as far as its hashes reach, into a table that is being restored.
 	Load(context.Context, *LoadRequest) (*LoadResult, error)
+	// Ship writes out the recent changes of many partitions.
+	Ship(context.Context, *ShipRequest) (*ShipResponse, error)
 	mustEmbedUnimplementedBackupAgentServer()
 }
 
@@ -90,6 +105,9 @@ func (UnimplementedBackupAgentServer) Export(context.Context, *ExportRequest) (*
 }
 func (UnimplementedBackupAgentServer) Load(context.Context, *LoadRequest) (*LoadResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method Load not implemented")
+}
+func (UnimplementedBackupAgentServer) Ship(context.Context, *ShipRequest) (*ShipResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ship not implemented")
 }
 func (UnimplementedBackupAgentServer) mustEmbedUnimplementedBackupAgentServer() {}
 func (UnimplementedBackupAgentServer) testEmbeddedByValue()                     {}
@@ -148,6 +166,24 @@ func _BackupAgent_Load_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BackupAgent_Ship_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShipRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupAgentServer).Ship(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupAgent_Ship_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupAgentServer).Ship(ctx, req.(*ShipRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BackupAgent_ServiceDesc is the grpc.ServiceDesc for BackupAgent service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +198,10 @@ var BackupAgent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Load",
 			Handler:    _BackupAgent_Load_Handler,
+		},
+		{
+			MethodName: "Ship",
+			Handler:    _BackupAgent_Ship_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

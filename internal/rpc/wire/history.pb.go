@@ -78,10 +78,11 @@ type HistorySettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the settings that last began, ended or resharded the history. A partition never returns to an earlier era.
 	Era           uint64 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Shards        uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`                         // equal ranges of hashes, fixed for the era; zero if nothing is filed in it
+	Shards        uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`                         // equal ranges of hashes, fixed for the era; zero if no stream reads it
 	KeepS         uint32 `protobuf:"varint,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`              // the retention, for the rows of every era
 	OldestEra     uint64 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`  // nobody reads an earlier one any more, so their rows go at once
 	Images        Images `protobuf:"varint,5,opt,name=images,proto3,enum=heatsink.v1.Images" json:"images,omitempty"` // fixed for the era
+	Shipped       bool   `protobuf:"varint,70,opt,name=shipped,proto3" json:"shipped,omitempty"`                      // for recovery, every write is filed with its new item, whatever the era needs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +152,13 @@ func (x *HistorySettings) GetImages() Images {
 	return Images_BOTH_IMAGES
 }
 
+func (x *HistorySettings) GetShipped() bool {
+	if x != nil {
+		return x.Shipped
+	}
+	return false
+}
+
 // HistoryState is a part of PartitionState.
 type HistoryState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -160,6 +168,7 @@ type HistoryState struct {
 	LatestUs      uint64                 `protobuf:"varint,4,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`         // no row or mark is later
 	Volumes       []*HistoryVolume       `protobuf:"bytes,5,rep,name=volumes,proto3" json:"volumes,omitempty"`                            // in the order of their latest_ms
 	Images        Images                 `protobuf:"varint,7,opt,name=images,proto3,enum=heatsink.v1.Images" json:"images,omitempty"`     // of its era
+	Shipping      *ShippingState         `protobuf:"bytes,70,opt,name=shipping,proto3" json:"shipping,omitempty"`                         // absent unless rows are filed for recovery
 	LastTrimUs    uint64                 `protobuf:"varint,6,opt,name=last_trim_us,json=lastTrimUs,proto3" json:"last_trim_us,omitempty"` // the timestamp that the last change of its marks took
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -237,6 +246,13 @@ func (x *HistoryState) GetImages() Images {
 	return Images_BOTH_IMAGES
 }
 
+func (x *HistoryState) GetShipping() *ShippingState {
+	if x != nil {
+		return x.Shipping
+	}
+	return nil
+}
+
 func (x *HistoryState) GetLastTrimUs() uint64 {
 	if x != nil {
 		return x.LastTrimUs
@@ -248,6 +264,7 @@ func (x *HistoryState) GetLastTrimUs() uint64 {
 type HistoryVolume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstUs       uint64                 `protobuf:"varint,1,opt,name=first_us,json=firstUs,proto3" json:"first_us,omitempty"`    // none of them is earlier
+	LastUs        uint64                 `protobuf:"varint,70,opt,name=last_us,json=lastUs,proto3" json:"last_us,omitempty"`      // nor is any later that was filed for recovery
 	LatestMs      uint64                 `protobuf:"varint,2,opt,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"` // by the partition's clock: none was filed later
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                       // an estimate, after a split
 	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`                           // none is of a later one; zero for the present one
@@ -288,6 +305,13 @@ func (*HistoryVolume) Descriptor() ([]byte, []int) {
 func (x *HistoryVolume) GetFirstUs() uint64 {
 	if x != nil {
 		return x.FirstUs
+	}
+	return 0
+}
+
+func (x *HistoryVolume) GetLastUs() uint64 {
+	if x != nil {
+		return x.LastUs
 	}
 	return 0
 }
@@ -796,14 +820,15 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\vheatsink.v1\"\x9e\x01\n" +
+	"\rhistory.proto\x12\vheatsink.v1\x1a\x0eshipping.proto\"\xb8\x01\n" +
 	"\x0fHistorySettings\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x15\n" +
 	"\x06keep_s\x18\x03 \x01(\rR\x05keepS\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x04 \x01(\x04R\toldestEra\x12+\n" +
-	"\x06images\x18\x05 \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\"\xf9\x01\n" +
+	"\x06images\x18\x05 \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x12\x18\n" +
+	"\ashipped\x18F \x01(\bR\ashipped\"\xb1\x02\n" +
 	"\fHistoryState\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1d\n" +
@@ -811,11 +836,13 @@ const file_history_proto_rawDesc = "" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12\x1b\n" +
 	"\tlatest_us\x18\x04 \x01(\x04R\blatestUs\x124\n" +
 	"\avolumes\x18\x05 \x03(\v2\x1a.heatsink.v1.HistoryVolumeR\avolumes\x12+\n" +
-	"\x06images\x18\a \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x12 \n" +
+	"\x06images\x18\a \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x126\n" +
+	"\bshipping\x18F \x01(\v2\x1a.heatsink.v1.ShippingStateR\bshipping\x12 \n" +
 	"\flast_trim_us\x18\x06 \x01(\x04R\n" +
-	"lastTrimUs\"o\n" +
+	"lastTrimUs\"\x88\x01\n" +
 	"\rHistoryVolume\x12\x19\n" +
-	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x1b\n" +
+	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x17\n" +
+	"\alast_us\x18F \x01(\x04R\x06lastUs\x12\x1b\n" +
 	"\tlatest_ms\x18\x02 \x01(\x04R\blatestMs\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\"\xfa\x01\n" +
@@ -901,18 +928,20 @@ var file_history_proto_goTypes = []any{
 	(*HistoryResult)(nil),   // 6: heatsink.v1.HistoryResult
 	(*TrimStep)(nil),        // 7: heatsink.v1.TrimStep
 	(*TrimStep_Run)(nil),    // 8: heatsink.v1.TrimStep.Run
+	(*ShippingState)(nil),   // 9: heatsink.v1.ShippingState
 }
 var file_history_proto_depIdxs = []int32{
 	0, // 0: heatsink.v1.HistorySettings.images:type_name -> heatsink.v1.Images
 	3, // 1: heatsink.v1.HistoryState.volumes:type_name -> heatsink.v1.HistoryVolume
 	0, // 2: heatsink.v1.HistoryState.images:type_name -> heatsink.v1.Images
-	4, // 3: heatsink.v1.HistoryResult.rows:type_name -> heatsink.v1.HistoryRow
-	8, // 4: heatsink.v1.TrimStep.runs:type_name -> heatsink.v1.TrimStep.Run
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 3: heatsink.v1.HistoryState.shipping:type_name -> heatsink.v1.ShippingState
+	4, // 4: heatsink.v1.HistoryResult.rows:type_name -> heatsink.v1.HistoryRow
+	8, // 5: heatsink.v1.TrimStep.runs:type_name -> heatsink.v1.TrimStep.Run
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -920,6 +949,7 @@ func file_history_proto_init() {
 	if File_history_proto != nil {
 		return
 	}
+	file_shipping_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -30,6 +30,7 @@ func (m *HistorySettings) CloneVT() *HistorySettings {
 	r.KeepS = m.KeepS
 	r.OldestEra = m.OldestEra
 	r.Images = m.Images
+	r.Shipped = m.Shipped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -51,6 +52,7 @@ func (m *HistoryState) CloneVT() *HistoryState {
 	r.OldestEra = m.OldestEra
 	r.LatestUs = m.LatestUs
 	r.Images = m.Images
+	r.Shipping = m.Shipping.CloneVT()
 	r.LastTrimUs = m.LastTrimUs
 	if rhs := m.Volumes; rhs != nil {
 		tmpContainer := make([]*HistoryVolume, len(rhs))
@@ -76,6 +78,7 @@ func (m *HistoryVolume) CloneVT() *HistoryVolume {
 	}
 	r := new(HistoryVolume)
 	r.FirstUs = m.FirstUs
+	r.LastUs = m.LastUs
 	r.LatestMs = m.LatestMs
 	r.Bytes = m.Bytes
 	r.Era = m.Era
@@ -255,6 +258,9 @@ func (this *HistorySettings) EqualVT(that *HistorySettings) bool {
 	if this.Images != that.Images {
 		return false
 	}
+	if this.Shipped != that.Shipped {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -306,6 +312,9 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 	if this.Images != that.Images {
 		return false
 	}
+	if !this.Shipping.EqualVT(that.Shipping) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -332,6 +341,9 @@ func (this *HistoryVolume) EqualVT(that *HistoryVolume) bool {
 		return false
 	}
 	if this.Era != that.Era {
+		return false
+	}
+	if this.LastUs != that.LastUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -590,6 +602,18 @@ func (m *HistorySettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shipped {
+		i--
+		if m.Shipped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Images != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Images))
 		i--
@@ -647,6 +671,18 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shipping != nil {
+		size, err := m.Shipping.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Images != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Images))
@@ -722,6 +758,13 @@ func (m *HistoryVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -1168,6 +1211,9 @@ func (m *HistorySettings) SizeVT() (n int) {
 	if m.Images != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
 	}
+	if m.Shipped {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1202,6 +1248,10 @@ func (m *HistoryState) SizeVT() (n int) {
 	if m.Images != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
 	}
+	if m.Shipping != nil {
+		l = m.Shipping.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1223,6 +1273,9 @@ func (m *HistoryVolume) SizeVT() (n int) {
 	}
 	if m.Era != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.LastUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1520,6 +1573,26 @@ func (m *HistorySettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shipped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shipped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1719,6 +1792,42 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shipping", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shipping == nil {
+				m.Shipping = &ShippingState{}
+			}
+			if err := m.Shipping.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1842,6 +1951,25 @@ func (m *HistoryVolume) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
+			}
+			m.LastUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2963,6 +3091,26 @@ func (m *HistorySettings) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shipped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shipped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3162,6 +3310,42 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shipping", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shipping == nil {
+				m.Shipping = &ShippingState{}
+			}
+			if err := m.Shipping.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3285,6 +3469,25 @@ func (m *HistoryVolume) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
+			}
+			m.LastUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

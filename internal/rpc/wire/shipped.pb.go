@@ -180,6 +180,7 @@ type Ancestor struct {
 	Line          uint64                 `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	ElapsedMs     uint64                 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	Pruned        map[uint32]uint64      `protobuf:"bytes,4,rep,name=pruned,proto3" json:"pruned,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // as in ShippingManifest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +236,13 @@ func (x *Ancestor) GetElapsedMs() uint64 {
 	return 0
 }
 
+func (x *Ancestor) GetPruned() map[uint32]uint64 {
+	if x != nil {
+		return x.Pruned
+	}
+	return nil
+}
+
 // A ShippedTable is what the store has of one table.
 type ShippedTable struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -247,6 +255,7 @@ type ShippedTable struct {
 	UnbasedBytes  uint64            `protobuf:"varint,6,opt,name=unbased_bytes,json=unbasedBytes,proto3" json:"unbased_bytes,omitempty"` // what a fold must read besides the latest base
 	Making        string            `protobuf:"bytes,7,opt,name=making,proto3" json:"making,omitempty"`                                  // the ID of a base that has been begun
 	Shelves       uint64            `protobuf:"varint,8,opt,name=shelves,proto3" json:"shelves,omitempty"`                               // a bit for each that has its sections
+	Behind        bool              `protobuf:"varint,9,opt,name=behind,proto3" json:"behind,omitempty"`                                 // the last round left some of its rows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +344,13 @@ func (x *ShippedTable) GetShelves() uint64 {
 		return x.Shelves
 	}
 	return 0
+}
+
+func (x *ShippedTable) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 // A RecoveryWindow is a stretch of a table's history without a gap. Its times are commit times, in microseconds since 1970.
@@ -819,12 +835,16 @@ const file_shipped_proto_rawDesc = "" +
 	"\x06pruned\x18\b \x03(\v2).heatsink.v1.ShippingManifest.PrunedEntryR\x06pruned\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"S\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc9\x01\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\"\x8c\x03\n" +
+	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\x129\n" +
+	"\x06pruned\x18\x04 \x03(\v2!.heatsink.v1.Ancestor.PrunedEntryR\x06pruned\x1a9\n" +
+	"\vPrunedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x03\n" +
 	"\fShippedTable\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x125\n" +
 	"\awindows\x18\x02 \x03(\v2\x1b.heatsink.v1.RecoveryWindowR\awindows\x128\n" +
@@ -834,7 +854,8 @@ const file_shipped_proto_rawDesc = "" +
 	"pending_us\x18\x05 \x01(\x04R\tpendingUs\x12#\n" +
 	"\runbased_bytes\x18\x06 \x01(\x04R\funbasedBytes\x12\x16\n" +
 	"\x06making\x18\a \x01(\tR\x06making\x12\x18\n" +
-	"\ashelves\x18\b \x01(\x04R\ashelves\"4\n" +
+	"\ashelves\x18\b \x01(\x04R\ashelves\x12\x16\n" +
+	"\x06behind\x18\t \x01(\bR\x06behind\"4\n" +
 	"\x06Ending\x12\r\n" +
 	"\tNOT_ENDED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -894,7 +915,7 @@ func file_shipped_proto_rawDescGZIP() []byte {
 }
 
 var file_shipped_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shipped_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_shipped_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_shipped_proto_goTypes = []any{
 	(ShippedTable_Ending)(0), // 0: heatsink.v1.ShippedTable.Ending
 	(*ShippingManifest)(nil), // 1: heatsink.v1.ShippingManifest
@@ -907,41 +928,43 @@ var file_shipped_proto_goTypes = []any{
 	(*ShippedStretch)(nil),   // 8: heatsink.v1.ShippedStretch
 	(*ShippedRows)(nil),      // 9: heatsink.v1.ShippedRows
 	nil,                      // 10: heatsink.v1.ShippingManifest.PrunedEntry
-	(*Table)(nil),            // 11: heatsink.v1.Table
-	(*ShippingCursor)(nil),   // 12: heatsink.v1.ShippingCursor
-	(*StoredPart)(nil),       // 13: heatsink.v1.StoredPart
-	(*ShippedSection)(nil),   // 14: heatsink.v1.ShippedSection
-	(*Backup)(nil),           // 15: heatsink.v1.Backup
-	(*HistoryRow)(nil),       // 16: heatsink.v1.HistoryRow
+	nil,                      // 11: heatsink.v1.Ancestor.PrunedEntry
+	(*Table)(nil),            // 12: heatsink.v1.Table
+	(*ShippingCursor)(nil),   // 13: heatsink.v1.ShippingCursor
+	(*StoredPart)(nil),       // 14: heatsink.v1.StoredPart
+	(*ShippedSection)(nil),   // 15: heatsink.v1.ShippedSection
+	(*Backup)(nil),           // 16: heatsink.v1.Backup
+	(*HistoryRow)(nil),       // 17: heatsink.v1.HistoryRow
 }
 var file_shipped_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.ShippingManifest.tables:type_name -> heatsink.v1.ShippedTable
 	2,  // 1: heatsink.v1.ShippingManifest.ancestors:type_name -> heatsink.v1.Ancestor
 	10, // 2: heatsink.v1.ShippingManifest.pruned:type_name -> heatsink.v1.ShippingManifest.PrunedEntry
-	11, // 3: heatsink.v1.ShippedTable.table:type_name -> heatsink.v1.Table
-	4,  // 4: heatsink.v1.ShippedTable.windows:type_name -> heatsink.v1.RecoveryWindow
-	0,  // 5: heatsink.v1.ShippedTable.ending:type_name -> heatsink.v1.ShippedTable.Ending
-	12, // 6: heatsink.v1.ShippedTable.cursors:type_name -> heatsink.v1.ShippingCursor
-	13, // 7: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
-	13, // 8: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
-	13, // 9: heatsink.v1.RecoveryWindow.milestone:type_name -> heatsink.v1.StoredPart
-	5,  // 10: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
-	5,  // 11: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
-	5,  // 12: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
-	13, // 13: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
-	13, // 14: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
-	14, // 15: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
-	7,  // 16: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
-	13, // 17: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
-	15, // 18: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
-	5,  // 19: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
-	13, // 20: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
-	16, // 21: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 3: heatsink.v1.Ancestor.pruned:type_name -> heatsink.v1.Ancestor.PrunedEntry
+	12, // 4: heatsink.v1.ShippedTable.table:type_name -> heatsink.v1.Table
+	4,  // 5: heatsink.v1.ShippedTable.windows:type_name -> heatsink.v1.RecoveryWindow
+	0,  // 6: heatsink.v1.ShippedTable.ending:type_name -> heatsink.v1.ShippedTable.Ending
+	13, // 7: heatsink.v1.ShippedTable.cursors:type_name -> heatsink.v1.ShippingCursor
+	14, // 8: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
+	14, // 9: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
+	14, // 10: heatsink.v1.RecoveryWindow.milestone:type_name -> heatsink.v1.StoredPart
+	5,  // 11: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
+	5,  // 12: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
+	5,  // 13: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
+	14, // 14: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
+	14, // 15: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
+	15, // 16: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
+	7,  // 17: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
+	14, // 18: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
+	16, // 19: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
+	5,  // 20: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
+	14, // 21: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
+	17, // 22: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_shipped_proto_init() }
@@ -958,7 +981,7 @@ func file_shipped_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shipped_proto_rawDesc), len(file_shipped_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -416,6 +416,7 @@ type ShipCommand struct {
 	Cursors       []*ShippingCursor      `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                       // of the order's hashes
 	Lines         []uint64               `protobuf:"fixed64,5,rep,packed,name=lines,proto3" json:"lines,omitempty"`                  // of all the table's cursors
 	ShippedUs     uint64                 `protobuf:"varint,6,opt,name=shipped_us,json=shippedUs,proto3" json:"shipped_us,omitempty"` // the least of those
+	Generation    uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                // filled in by the leader. Under any other, nothing happens
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,12 +493,20 @@ func (x *ShipCommand) GetShippedUs() uint64 {
 	return 0
 }
 
+func (x *ShipCommand) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // ShippingState is a part of HistoryState. It lets a partition tell whether a cursor is of its own past, and whether it has all rows since.
 type ShippingState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Window        uint64                 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
-	Marks         []*ShippingState_Mark  `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`                              // none if the window has been broken, or none has begun
-	ReleasedUs    uint64                 `protobuf:"varint,3,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"` // rows up to this may be gone
+	Marks         []*ShippingState_Mark  `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`                                         // none if the window has been broken, or none has begun
+	ReleasedUs    uint64                 `protobuf:"varint,3,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`            // rows up to this may be gone
+	EarlierErasUs uint64                 `protobuf:"varint,4,opt,name=earlier_eras_us,json=earlierErasUs,proto3" json:"earlier_eras_us,omitempty"` // no row of an earlier era is later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +558,13 @@ func (x *ShippingState) GetMarks() []*ShippingState_Mark {
 func (x *ShippingState) GetReleasedUs() uint64 {
 	if x != nil {
 		return x.ReleasedUs
+	}
+	return 0
+}
+
+func (x *ShippingState) GetEarlierErasUs() uint64 {
+	if x != nil {
+		return x.EarlierErasUs
 	}
 	return 0
 }
@@ -864,7 +880,7 @@ const file_shipping_proto_rawDesc = "" +
 	"\x05shelf\x18\x02 \x01(\rR\x05shelf\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x122\n" +
-	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\"\xbb\x01\n" +
+	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\"\xdb\x01\n" +
 	"\vShipCommand\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
@@ -872,12 +888,16 @@ const file_shipping_proto_rawDesc = "" +
 	"\acursors\x18\x04 \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x12\x14\n" +
 	"\x05lines\x18\x05 \x03(\x06R\x05lines\x12\x1d\n" +
 	"\n" +
-	"shipped_us\x18\x06 \x01(\x04R\tshippedUs\"\xcc\x01\n" +
+	"shipped_us\x18\x06 \x01(\x04R\tshippedUs\x12\x1e\n" +
+	"\n" +
+	"generation\x18\a \x01(\x04R\n" +
+	"generation\"\xf4\x01\n" +
 	"\rShippingState\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x04R\x06window\x125\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x1f\n" +
 	"\vreleased_us\x18\x03 \x01(\x04R\n" +
-	"releasedUs\x1aK\n" +
+	"releasedUs\x12&\n" +
+	"\x0fearlier_eras_us\x18\x04 \x01(\x04R\rearlierErasUs\x1aK\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x19\n" +

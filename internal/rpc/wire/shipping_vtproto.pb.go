@@ -145,6 +145,7 @@ func (m *ShipCommand) CloneVT() *ShipCommand {
 	r.Round = m.Round
 	r.Window = m.Window
 	r.ShippedUs = m.ShippedUs
+	r.Generation = m.Generation
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*ShippingCursor, len(rhs))
 		for k, v := range rhs {
@@ -194,6 +195,7 @@ func (m *ShippingState) CloneVT() *ShippingState {
 	r := new(ShippingState)
 	r.Window = m.Window
 	r.ReleasedUs = m.ReleasedUs
+	r.EarlierErasUs = m.EarlierErasUs
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*ShippingState_Mark, len(rhs))
 		for k, v := range rhs {
@@ -510,6 +512,9 @@ func (this *ShipCommand) EqualVT(that *ShipCommand) bool {
 	if this.ShippedUs != that.ShippedUs {
 		return false
 	}
+	if this.Generation != that.Generation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -572,6 +577,9 @@ func (this *ShippingState) EqualVT(that *ShippingState) bool {
 		}
 	}
 	if this.ReleasedUs != that.ReleasedUs {
+		return false
+	}
+	if this.EarlierErasUs != that.EarlierErasUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1079,6 +1087,11 @@ func (m *ShipCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ShippedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShippedUs))
 		i--
@@ -1202,6 +1215,11 @@ func (m *ShippingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarlierErasUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierErasUs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ReleasedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedUs))
@@ -1594,6 +1612,9 @@ func (m *ShipCommand) SizeVT() (n int) {
 	if m.ShippedUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShippedUs))
 	}
+	if m.Generation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1634,6 +1655,9 @@ func (m *ShippingState) SizeVT() (n int) {
 	}
 	if m.ReleasedUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
+	}
+	if m.EarlierErasUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierErasUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2642,6 +2666,25 @@ func (m *ShipCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2860,6 +2903,25 @@ func (m *ShippingState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleasedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierErasUs", wireType)
+			}
+			m.EarlierErasUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierErasUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4269,6 +4331,25 @@ func (m *ShipCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4487,6 +4568,25 @@ func (m *ShippingState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleasedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierErasUs", wireType)
+			}
+			m.EarlierErasUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierErasUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -705,9 +705,10 @@ type Lock struct {
 	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Anchor        *Party                 `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	Write         []byte                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`  // the WriteCommand that commits it. Of its change, only the row is there
-	Slow          bool                   `protobuf:"varint,370,opt,name=slow,proto3" json:"slow,omitempty"` // its transaction is so large that it may wait seconds for its ceilings
-	Cuts          *CutNumbers            `protobuf:"bytes,610,opt,name=cuts,proto3" json:"cuts,omitempty"`  // at which it was taken
+	Write         []byte                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`                                  // the WriteCommand that commits it. Of its change, only the row is there
+	Slow          bool                   `protobuf:"varint,370,opt,name=slow,proto3" json:"slow,omitempty"`                                 // its transaction is so large that it may wait seconds for its ceilings
+	Cuts          *CutNumbers            `protobuf:"bytes,610,opt,name=cuts,proto3" json:"cuts,omitempty"`                                  // at which it was taken
+	TimestampUs   uint64                 `protobuf:"varint,70,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"` // its commit time will be later. Applying its entry fills it in, from level 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +783,13 @@ func (x *Lock) GetCuts() *CutNumbers {
 		return x.Cuts
 	}
 	return nil
+}
+
+func (x *Lock) GetTimestampUs() uint64 {
+	if x != nil {
+		return x.TimestampUs
+	}
+	return 0
 }
 
 // A Commitment says that an attempt has decided its transaction. Its anchor keeps it until none of its locks is left.
@@ -1229,14 +1237,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\aDECIDED\x10\x06\x12\f\n" +
 	"\bCONFLICT\x10\a\x12\v\n" +
 	"\aCROWDED\x10\b\x12\r\n" +
-	"\tTOO_LARGE\x10<\"\xbb\x01\n" +
+	"\tTOO_LARGE\x10<\"\xde\x01\n" +
 	"\x04Lock\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\fR\x05write\x12\x13\n" +
 	"\x04slow\x18\xf2\x02 \x01(\bR\x04slow\x12,\n" +
-	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\"\x8a\x01\n" +
+	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\x12!\n" +
+	"\ftimestamp_us\x18F \x01(\x04R\vtimestampUs\"\x8a\x01\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12*\n" +

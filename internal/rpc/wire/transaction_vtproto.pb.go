@@ -234,6 +234,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.Anchor = m.Anchor.CloneVT()
 	r.Slow = m.Slow
 	r.Cuts = m.Cuts.CloneVT()
+	r.TimestampUs = m.TimestampUs
 	if rhs := m.Write; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -656,6 +657,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 		return false
 	}
 	if string(this.Write) != string(that.Write) {
+		return false
+	}
+	if this.TimestampUs != that.TimestampUs {
 		return false
 	}
 	if this.Slow != that.Slow {
@@ -1445,6 +1449,13 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.TimestampUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Write) > 0 {
 		i -= len(m.Write)
 		copy(dAtA[i:], m.Write)
@@ -1900,6 +1911,9 @@ func (m *Lock) SizeVT() (n int) {
 	l = len(m.Write)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimestampUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampUs))
 	}
 	if m.Slow {
 		n += 3
@@ -3541,6 +3555,25 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 				m.Write = []byte{}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampUs", wireType)
+			}
+			m.TimestampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 370:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -5597,6 +5630,25 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Write = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampUs", wireType)
+			}
+			m.TimestampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 370:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)

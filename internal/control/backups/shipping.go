@@ -1,0 +1,403 @@
+package backups
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/backup/shipped"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
+)
+
+// passes is how often a round asks for the hashes that have no answer, so that a failover or a split doesn't cost a table its round.
+const passes = 3
+
+// A Shipper has tables' histories shipped to the store in rounds, for one term of the elected control process. Package shipped
+// decides what a round asks and what it achieves. Bases (shipping_bases.go) and pruning (shipping_prune.go) go on beside the rounds.
+type Shipper struct {
+	m        *Manager
+	store    *shipped.Store
+	every    time.Duration
+	date     func() int64
+	wake     chan struct{}
+	bases    *baseMaker
+	edits    editQueue
+	manifest atomic.Pointer[latestManifest]
+
+	// Only Run uses these.
+	described map[uint64]uint64 // the versions of the tables' descriptions in the last manifest
+	checked   time.Time         // when that was made
+
+	mu      sync.Mutex
+	problem string    // of the last round
+	soundAt time.Time // when it was last known that nothing is behind but what the manifest shows
+	wanted  int       // tables whose recovery is on
+}
+
+// latestManifest is the last that this term has read or written, and when.
+type latestManifest struct {
+	*wire.ShippingManifest
+	at time.Time
+}
+
+// Manifest returns the cluster's latest manifest, or nil if none is known yet. The caller must not change it.
+func (s *Shipper) Manifest() *wire.ShippingManifest {
+	if latest := s.manifest.Load(); latest != nil {
+		return latest.ShippingManifest
+	}
+	return nil
+}
+
+// NewShipper takes the time between rounds, and a clock in Unix milliseconds.
+func NewShipper(m *Manager, every time.Duration, date func() int64) *Shipper {
+	s := &Shipper{m: m, every: every, date: date, wake: make(chan struct{}, 1), soundAt: time.Now()}
+	if m.store != nil {
+		s.store = shipped.In(m.store.Archive)
+	}
+	s.bases = &baseMaker{
+		m: m, store: s.store, hurry: s.Wake, byID: map[string]*baseRun{},
+		first: semaphore.NewWeighted(basesAtOnce), later: semaphore.NewWeighted(basesAtOnce),
+	}
+	return s
+}
+
+// Wake brings a round forward for the tables that have yet to be restorable.
+func (s *Shipper) Wake() { wait.Wake(s.wake) }
+
+// gap is the least time between rounds.
+func (s *Shipper) gap() time.Duration { return min(max(s.every/12, time.Second/2), s.every) }
+
+// work is how long nodes may spend on a round. Waiting for one that has stopped takes up to two thirds more.
+func (s *Shipper) work() time.Duration { return max(s.every/2, 3*time.Second) }
+
+// Run ships until the term ends.
+func (s *Shipper) Run(ctx context.Context) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	defer s.bases.running.Wait()
+	if s.store != nil {
+		beside.Go(func() { s.prune(ctx) })
+	}
+	for due := time.Now(); wait.For(ctx, s.gap()); {
+		select {
+		case <-time.After(time.Until(due)):
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		all := !time.Now().Before(due)
+		if all {
+			due = time.Now().Add(s.every)
+		}
+		again, err := s.round(ctx, all)
+		if again {
+			due = time.Now()
+		} else if err != nil && all {
+			due = time.Now().Add(s.every / 4)
+		}
+		if ctx.Err() == nil && (all || err != nil) {
+			s.note(err)
+		}
+	}
+}
+
+// round ships every table, or only those that aren't restorable yet. It reports whether there is a backlog.
+func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error) {
+	var sources []controller.Source
+	var line uint64
+	var own bool
+	ended, last := map[uint64]wire.ShippedTable_Ending{}, s.Manifest()
+	if err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		sources = c.Shipping.Sources(s.described)
+		line, own = c.Shipping.Line()
+		for _, t := range last.GetTables() {
+			if why := c.Shipping.Ending(t.Table.Id); why != t.Ending && why != wire.ShippedTable_NOT_ENDED {
+				ended[t.Table.Id] = why
+			}
+		}
+		return nil
+	}); err != nil {
+		return false, err
+	}
+	s.mu.Lock()
+	s.wanted = len(sources)
+	s.mu.Unlock()
+	asked := slices.DeleteFunc(slices.Clone(sources), func(t controller.Source) bool {
+		return len(t.Partitions) == 0 || !all && shipped.Restorable(shipped.Find(last, t.ID))
+	})
+	switch {
+	case len(sources) == 0 && (s.store == nil || line == 0):
+		return false, nil
+	case s.store == nil:
+		return false, errors.New(noStore)
+	case last == nil:
+		err := s.open(ctx, line, own, asked)
+		return err == nil, err
+	case len(asked)+len(ended) == 0 && (!all || len(last.Tables) == 0 && !s.edits.any()):
+		return false, nil
+	}
+	if err := s.store.CheckManifest(ctx, last.Line, last.Round); errors.Is(err, fs.ErrNotExist) {
+		s.manifest.Store(nil)
+		return false, errors.New("the last manifest has gone from the store")
+	} else if err != nil {
+		return false, err
+	}
+	return s.ship(ctx, last, sources, asked, ended)
+}
+
+func (s *Shipper) begin(ctx context.Context, after uint64) (line, round uint64, err error) {
+	err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		line, round = c.Shipping.BeginRound(after)
+		return nil
+	})
+	return line, round, err
+}
+
+func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources, asked []controller.Source, ended map[uint64]wire.ShippedTable_Ending) (backlog bool, err error) {
+	line, number, err := s.begin(ctx, last.Round)
+	if err != nil {
+		return false, err
+	}
+	began, bases, edits := time.Now(), s.bases.sealed(), s.edits.peek()
+	r := shipped.NewRound(last, number, uint64(began.Sub(s.checked).Milliseconds()), s.date())
+	described, partitions := map[uint64]uint64{}, map[uint64][]controller.SourcePartition{}
+	for _, t := range sources {
+		if described[t.ID] = t.Version; t.Table != nil {
+			r.Describe(t.Table)
+		}
+	}
+	for _, edit := range edits {
+		edit(r)
+	}
+	for id, why := range ended {
+		r.End(id, why)
+	}
+	for _, t := range asked {
+		planned := make([]shipped.Partition, len(t.Partitions))
+		for i, p := range t.Partitions {
+			planned[i] = shipped.Partition{Hashes: p.Hashes, Generation: p.Generation}
+		}
+		r.Include(t.ID, planned)
+		partitions[t.ID] = t.Partitions
+	}
+	trouble := s.cover(ctx, r, &wire.ShipRequest{Url: s.m.store.url, Line: line, Round: number, LastRound: last.Round}, partitions)
+	next, err := r.Close(ctx, s.store, bases, shipped.BasesFor(uint64(s.every.Milliseconds())))
+	if err != nil {
+		return false, err
+	}
+	for _, t := range r.Broken() {
+		slog.Warn("a table's history has a gap, and no time in it can be restored", "table", t.Name)
+		s.Wake()
+	}
+	s.edits.drop(len(edits))
+	s.described, s.checked = described, began
+	s.manifest.Store(&latestManifest{next, began})
+	s.bases.follow(ctx, next)
+	return r.Backlogged(), trouble
+}
+
+// cover asks for every hash of the round's tables. It returns why some have no answer.
+func (s *Shipper) cover(ctx context.Context, r *shipped.Round, request *wire.ShipRequest, partitions map[uint64][]controller.SourcePartition) (trouble error) {
+	late := time.Now().Add(s.work())
+	for pass := 1; ; pass++ {
+		orders := map[string][]*wire.ShipOrder{}
+		for _, id := range r.Unanswered() {
+			for _, p := range partitions[id] {
+				orders[p.Leader] = append(orders[p.Leader], r.Orders(id, p.Hashes)...)
+			}
+		}
+		trouble = s.ask(ctx, request, orders, late, r.Take)
+		left := r.Unanswered()
+		if len(left) == 0 {
+			return nil
+		}
+		if pass == passes || time.Now().After(late) || !wait.For(ctx, time.Duration(pass)*s.gap()/4) {
+			return cmp.Or(trouble, errors.New("a partition has changed each time that it was asked"))
+		}
+		if err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+			for _, id := range left {
+				partitions[id] = c.Shipping.Partitions(id)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+}
+
+// ask makes one call to each node, and passes on the answers one at a time. It returns some reason for those that are missing.
+func (s *Shipper) ask(ctx context.Context, request *wire.ShipRequest, orders map[string][]*wire.ShipOrder, late time.Time, take func(*wire.ShipOrder, *wire.Shipment)) (trouble error) {
+	ctx, cancel := context.WithDeadline(ctx, late.Add(s.work()*2/3))
+	defer cancel()
+	var calls sync.WaitGroup
+	var taking sync.Mutex
+	for address, orders := range orders {
+		if len(orders) == 0 {
+			continue
+		}
+		calls.Go(func() {
+			own := request.CloneVT()
+			own.Orders, own.WorkMs = orders, uint32(max(time.Until(late), 0).Milliseconds())
+			response, err := s.call(ctx, address, own)
+			taking.Lock()
+			defer taking.Unlock()
+			trouble = cmp.Or(trouble, err)
+			for i, shipment := range response.GetShipments() {
+				if shipment.Problem == "" {
+					take(orders[i], shipment)
+				} else if trouble == nil {
+					trouble = fmt.Errorf("node %s: %s", address, shipment.Problem)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return trouble
+}
+
+func (s *Shipper) call(ctx context.Context, address string, request *wire.ShipRequest) (response *wire.ShipResponse, err error) {
+	if address == "" {
+		return nil, errNoLeader
+	}
+	agent, err := s.m.dial(address)
+	if err == nil {
+		response, err = agent.Ship(ctx, request)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("node %s: %s", address, status.Convert(err).Message())
+	}
+	return response, nil
+}
+
+// open finds the manifest to go on from. After a founding that begins a new line.
+func (s *Shipper) open(ctx context.Context, line uint64, own bool, sources []controller.Source) error {
+	if err := s.m.checkMounted(ctx); err != nil {
+		return err
+	}
+	last, err := s.store.Latest(ctx, line)
+	if err != nil && !errors.Is(err, archive.ErrDamaged) {
+		return err
+	}
+	if !own || last == nil {
+		if last, err = s.beginLine(ctx, last, sources); err != nil {
+			return err
+		}
+	}
+	s.described, s.checked = nil, time.Now()
+	s.manifest.Store(&latestManifest{last, s.checked})
+	return nil
+}
+
+// beginLine goes on from the latest manifest that the catalog or the partitions know of. Only they can tell this cluster's from its copy's.
+func (s *Shipper) beginLine(ctx context.Context, ancestor *wire.ShippingManifest, sources []controller.Source) (*wire.ShippingManifest, error) {
+	orders, marked, answered := map[string][]*wire.ShipOrder{}, map[uint64]uint64{}, false
+	for _, t := range sources {
+		for _, p := range t.Partitions {
+			orders[p.Leader] = append(orders[p.Leader], &wire.ShipOrder{Table: t.ID, First: p.Hashes.First, Last: p.Hashes.Last})
+		}
+	}
+	trouble := s.ask(ctx, &wire.ShipRequest{Url: s.m.store.url}, orders, time.Now().Add(s.work()), func(_ *wire.ShipOrder, shipment *wire.Shipment) {
+		answered = true
+		for _, m := range shipment.Marks {
+			marked[m.Line] = max(marked[m.Line], m.Round)
+		}
+	})
+	if !answered && (trouble != nil || ancestor == nil) {
+		return nil, cmp.Or(trouble, errNothingToShip)
+	}
+	var after uint64
+	for _, line := range slices.Sorted(maps.Keys(marked)) {
+		m, err := s.store.Latest(ctx, line)
+		if err != nil && !errors.Is(err, archive.ErrDamaged) {
+			return nil, err
+		}
+		if after = max(after, marked[line]); m.GetRound() > ancestor.GetRound() {
+			ancestor = m
+		}
+	}
+	line, round, err := s.begin(ctx, max(after, ancestor.GetRound()))
+	if err != nil {
+		return nil, err
+	}
+	first := shipped.Follow(ancestor, line, round)
+	first.WrittenMs = s.date()
+	if err := errors.Join(s.m.store.MarkUsed(ctx), s.store.PutManifest(ctx, first)); err != nil {
+		return nil, err
+	}
+	return first, s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		c.Backups.NotePublished(s.m.store.url)
+		return nil
+	})
+}
+
+var errNothingToShip = errors.New("no table can be shipped yet")
+
+func (s *Shipper) note(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil || s.wanted == 0 {
+		s.problem, s.soundAt = "", time.Now()
+		return
+	}
+	if s.problem == "" {
+		slog.Warn("a round of shipping has fallen short", "err", err)
+	}
+	s.problem = status.Convert(err).Message()
+}
+
+// A Lag says how far behind the latest restorable times are.
+type Lag struct {
+	Behind  time.Duration // of the table that is furthest
+	Table   string
+	Waiting int // tables whose recovery is on, and that have no restorable time since their last gap
+}
+
+// Lag goes by the date, and also by the time since a table's last whole round, in case its clock is ahead.
+func (s *Shipper) Lag() (lag Lag) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	latest := s.manifest.Load()
+	if lag.Waiting = s.wanted; latest == nil {
+		if s.wanted > 0 {
+			lag.Behind = time.Since(s.soundAt)
+		}
+		return lag
+	}
+	date, elapsedMs := s.date(), int64(latest.ElapsedMs)+time.Since(latest.at).Milliseconds()
+	for _, t := range latest.Tables {
+		if !shipped.Restorable(t) {
+			continue
+		}
+		w := shipped.OpenWindow(t)
+		if behind := time.Duration(max(date-int64(w.ToUs/1000), elapsedMs-int64(w.ElapsedMs))) * time.Millisecond; behind > lag.Behind {
+			lag.Behind, lag.Table = behind, t.Table.Name
+		}
+		lag.Waiting = max(lag.Waiting-1, 0)
+	}
+	return lag
+}
+
+// HeldUp describes what keeps tables from being restorable, once that has lasted.
+func (s *Shipper) HeldUp() (problems []string) {
+	lag := s.Lag()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.problem != "" && time.Since(s.soundAt) > 2*s.every {
+		problems = append(problems, fmt.Sprintf("shipping changes for point-in-time recovery, %v behind: %s", lag.Behind.Round(time.Second), s.problem))
+	}
+	return append(problems, s.bases.heldUp()...)
+}

@@ -1,0 +1,111 @@
+package controller
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// Shipping is the catalog's part in shipping tables' histories, which is small: how far each has got is known only to the store.
+type Shipping struct {
+	record *wire.ShippingRecord // nil until a round has begun
+
+	founding uint64
+	random   *rand.Rand
+	tables   *tableSet
+	levels   *Levels
+	out      *outbox
+}
+
+// apply puts a change of the recovery period, if there is one, into a table's next description.
+//
+// Point-in-time recovery lets a table go back to any second, and so loses no good write to undo a bad one. It is off by default, as in
+// DynamoDB, since it needs a store, and every write is kept there. Turn it on for any table that a deploy could spoil. See journal/shipping-histories.md.
+func (s *Shipping) apply(now time.Duration, days *uint32, meta *wire.Table) error {
+	switch {
+	case days == nil || *days == meta.GetRecoveryDays():
+		return nil
+	case *days > wire.MaxRecoveryDays:
+		return invalid("a recovery period may be at most %d days", wire.MaxRecoveryDays)
+	}
+	meta.RecoveryDays, s.out.jobsChanged = days, true
+	return s.levels.Require(now, level.PointInTime)
+}
+
+// A Source is a table whose recovery is on.
+type Source struct {
+	ID, Version uint64
+	Table       *wire.Table       // nil if the caller has that version
+	Partitions  []SourcePartition // none if it can't be shipped yet
+}
+
+// A SourcePartition is what is known of some hashes. Its generation is zero if they are only a part of what that had.
+type SourcePartition struct {
+	Hashes     keyspace.Range
+	Generation uint64
+	Leader     string
+}
+
+// Sources returns the tables that are to be shipped, in no order. It takes the versions whose descriptions the caller has.
+func (s *Shipping) Sources(described map[uint64]uint64) (sources []Source) {
+	for id, t := range s.tables.byID {
+		if t.Table.GetRecoveryDays() == 0 || t.Table.Status == wire.Table_DELETING {
+			continue
+		}
+		source := Source{ID: id, Version: t.Settings.Version, Partitions: s.Partitions(id)}
+		if described[id] != source.Version {
+			source.Table = s.tables.describe(t)
+			source.Table.GlobalIndexes = slices.DeleteFunc(source.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
+		}
+		sources = append(sources, source)
+	}
+	return sources
+}
+
+// Partitions returns a table's, in order, or none unless it takes requests.
+func (s *Shipping) Partitions(id uint64) (partitions []SourcePartition) {
+	t := s.tables.byID[id]
+	if t == nil || !t.takesRequests() {
+		return nil
+	}
+	for p := range t.all() {
+		known := SourcePartition{Hashes: p.span, Leader: p.leader()}
+		if !p.isPlaceholder() {
+			known.Generation = p.route.Desc.Generation
+		}
+		partitions = append(partitions, known)
+	}
+	return partitions
+}
+
+// Ending says whether a table is surely to be shipped no more. An old copy of the catalog may have missed it, or that its recovery is on.
+func (s *Shipping) Ending(id uint64) wire.ShippedTable_Ending {
+	switch t := s.tables.byID[id]; {
+	case t == nil && (s.tables.deleted(id) || s.tables.checkAllKnown() == nil), t != nil && t.Table.Status == wire.Table_DELETING:
+		return wire.ShippedTable_DELETED
+	case t != nil && t.current() && t.Table.GetRecoveryDays() == 0:
+		return wire.ShippedTable_TURNED_OFF
+	}
+	return wire.ShippedTable_NOT_ENDED
+}
+
+// Line returns the line that the catalog last shipped for, or zero, and whether this founding began it.
+func (s *Shipping) Line() (line uint64, own bool) {
+	return s.record.GetLine(), s.record != nil && s.record.Founding == s.founding
+}
+
+// BeginRound returns the founding's line, and a round that comes after any that it has begun, and after the one given.
+// Its commit is a fence: whoever is elected later will find the manifests that were written before it.
+func (s *Shipping) BeginRound(after uint64) (line, round uint64) {
+	line, own := s.Line()
+	if !own {
+		line = max(s.random.Uint64(), 1)
+	}
+	s.record = &wire.ShippingRecord{Line: line, Founding: s.founding, Round: max(s.record.GetRound(), after) + 1}
+	s.out.put(shippingKey, s.record)
+	return line, s.record.Round
+}

@@ -1,0 +1,254 @@
+package partition
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
+)
+
+// For point-in-time recovery, a leader ships the rows that come after a cursor, which control has from the store. The partition
+// keeps no cursor of its own. It only proves that control's fits, and otherwise says that the table's window is broken:
+//
+//   - A mark shows that this very partition, or one that it comes from, has been shipped as far as the cursor. A copy of the cluster
+//     has none for what the original shipped since, and nor has a cluster that has gone back to old disks.
+//   - Whatever changes an item without a row, or loses rows, drops the marks.
+//   - No row after the cursor has been trimmed.
+
+// maxUnshippedMs is how long rows wait to be shipped.
+const maxUnshippedMs = 24 * 60 * 60 * 1000
+
+func followShipping(st *wire.PartitionState) {
+	if wanted := st.Settings.GetHistory().GetShipped(); wanted != (st.History.GetShipping() != nil) {
+		st.Fence++ // evaluations may have been making no rows
+		if st.History.Shipping = nil; wanted {
+			st.History.Shipping = new(wire.ShippingState)
+		}
+	}
+}
+
+// BreakWindow is for a partition whose items are no longer what its history says.
+func BreakWindow(st *wire.PartitionState) {
+	if s := st.History.GetShipping(); s != nil {
+		s.Marks = nil
+	}
+}
+
+func markOf(s *wire.ShippingState, line uint64) *wire.ShippingState_Mark {
+	for _, m := range s.GetMarks() {
+		if m.Line == line {
+			return m
+		}
+	}
+	return nil
+}
+
+// fits reports whether the partition has all that comes after those of a command's cursors that are its own.
+func fits(st *wire.PartitionState, cmd *wire.ShipCommand) bool {
+	s := st.History.GetShipping()
+	return len(s.GetMarks()) > 0 && s.Window == cmd.Window && !slices.ContainsFunc(cmd.Cursors, func(c *wire.ShippingCursor) bool {
+		return c.Range().Overlaps(st.Desc.Range()) && (c.ThroughUs > markOf(s, c.Line).GetClockUs() || c.ThroughUs < s.ReleasedUs)
+	})
+}
+
+func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
+	s := st.History.GetShipping()
+	switch begins := cmd.Window == cmd.Round; {
+	case cmd.Generation != st.Desc.Generation || s == nil && begins || cmd.Round < markOf(s, cmd.Line).GetRound():
+		return false
+	case begins:
+		s.Window, s.Marks, s.ReleasedUs = cmd.Window, nil, 0
+	case !fits(st, cmd):
+		BreakWindow(st) // or its clock could pass the cursor, and the next round would find nothing wrong
+		return true
+	}
+	s.Marks = slices.DeleteFunc(s.Marks, func(m *wire.ShippingState_Mark) bool {
+		return m.Line == cmd.Line || !slices.Contains(cmd.Lines, m.Line)
+	})
+	s.Marks = append(s.Marks, &wire.ShippingState_Mark{Line: cmd.Line, Round: cmd.Round, ClockUs: st.TimestampUs})
+	s.ReleasedUs = max(s.ReleasedUs, cmd.ShippedUs)
+	return true
+}
+
+// joinShipping accepts nil for either.
+func joinShipping(left, right *wire.ShippingState) {
+	if left == nil {
+		return
+	}
+	if len(left.Marks) == 0 || len(right.GetMarks()) == 0 || left.Window != right.Window {
+		left.Marks = nil
+	} else {
+		for _, theirs := range right.Marks {
+			if ours := markOf(left, theirs.Line); ours != nil {
+				ours.Round, ours.ClockUs = max(ours.Round, theirs.Round), max(ours.ClockUs, theirs.ClockUs)
+			} else {
+				left.Marks = append(left.Marks, theirs)
+			}
+		}
+	}
+	left.ReleasedUs, left.EarlierErasUs = max(left.ReleasedUs, right.GetReleasedUs()), max(left.EarlierErasUs, right.GetEarlierErasUs())
+}
+
+// heldForShipping returns the time, by the partition's clock, from which volumes must stay, and the first era that must.
+func heldForShipping(st *wire.PartitionState, clockMs uint64) (fromMs, era uint64) {
+	h, s := st.History, st.History.GetShipping()
+	for _, v := range h.GetVolumes() {
+		if len(s.GetMarks()) == 0 || v.LastUs <= s.ReleasedUs || v.LatestMs+maxUnshippedMs < clockMs {
+			continue
+		}
+		if s.EarlierErasUs > s.ReleasedUs {
+			return v.LatestMs, h.OldestEra
+		}
+		return v.LatestMs, oldestEraOf(st)
+	}
+	return math.MaxUint64, oldestEraOf(st)
+}
+
+// releaseTrimmed notes the rows that a step drops, which as a rule have been released already.
+func releaseTrimmed(h *wire.HistoryState, step *wire.TrimStep) {
+	s := h.Shipping
+	if s == nil {
+		return
+	}
+	if step.OldestEra > h.OldestEra {
+		s.ReleasedUs = max(s.ReleasedUs, s.EarlierErasUs)
+	}
+	for _, v := range h.Volumes {
+		if trims(step, h, v) {
+			s.ReleasedUs = max(s.ReleasedUs, v.LastUs)
+		}
+	}
+}
+
+// A Cargo is a partition's answer to an order to ship, and a frozen copy of its rows for another goroutine to read.
+type Cargo struct {
+	*wire.Shipment
+	order   *wire.ShipOrder
+	clockUs uint64
+	view    store.View // nil if there is no row to ship
+}
+
+// NewCargo takes the state as the order's command has just left it, and the earliest timestamp among the partition's locks.
+func NewCargo(st *wire.PartitionState, order *wire.ShipOrder, lockedUs uint64) *Cargo {
+	c := &Cargo{Shipment: &wire.Shipment{Last: min(order.Last, st.Desc.Last), Generation: st.Desc.Generation}, order: order, clockUs: st.TimestampUs}
+	c.Broken, c.ClosedUs = !fits(st, order.Command), min(st.TimestampUs, lockedUs)
+	hashes := keyspace.Range{First: order.First, Last: c.Last}
+	if order.Command.Window == order.Command.Round {
+		c.Cursors = wire.AppendCursor(nil, hashes, c.clockUs, order.Command.Line)
+	}
+	for _, at := range wire.CursorsIn(order.Command.Cursors, hashes) {
+		if at.ThroughUs >= st.History.GetLatestUs() {
+			at.ThroughUs = c.clockUs
+		}
+		c.Cursors = wire.AppendCursor(c.Cursors, at.Range(), at.ThroughUs, order.Command.Line)
+	}
+	return c
+}
+
+// HasRows reports whether Freeze must follow.
+func (c *Cargo) HasRows() bool {
+	return !c.Broken && slices.ContainsFunc(c.Cursors, func(at *wire.ShippingCursor) bool { return at.ThroughUs < c.clockUs })
+}
+
+// Freeze takes the state as it is once the engine has the order's command. It reports false if rows may have gone meanwhile.
+func (c *Cargo) Freeze(engine store.Engine, st *wire.PartitionState) bool {
+	if st.Desc.Generation != c.Generation || !fits(st, c.order.Command) {
+		return false
+	}
+	c.view = engine.View(nil)
+	return true
+}
+
+// Answer returns the shipment, which has no sections. Its cursors move as Read goes on.
+func (c *Cargo) Answer() *wire.Shipment { return c.Shipment }
+
+// Read passes on the rows, in batches of about so many bytes, until take returns false. Each has its timestamp and its commit time.
+// The cursors then stand after the last batch that it was given. No iterator is open during take, which may be slow.
+func (c *Cargo) Read(batchBytes int, take func(rows []*wire.HistoryRow, bytes int) bool) {
+	if c.view == nil {
+		return
+	}
+	b := &batcher{limit: batchBytes, take: take}
+	before := c.Cursors
+	c.Cursors = nil
+	for _, at := range before {
+		done := func(first, last, throughUs uint64) {
+			c.Cursors = wire.AppendCursor(c.Cursors, keyspace.Range{First: first, Last: last}, throughUs, at.Line)
+		}
+		home, throughUs, ended := b.readHomes(c.view, c.order.Table, at, c.clockUs)
+		if ended {
+			done(at.First, at.Last, c.clockUs)
+			continue
+		}
+		if c.CutShort = true; home > at.First {
+			done(at.First, home-1, c.clockUs)
+		}
+		if done(home, home, throughUs); home < at.Last {
+			done(home+1, at.Last, at.ThroughUs)
+		}
+	}
+	b.flush()
+}
+
+// Close lets the engine forget the rows.
+func (c *Cargo) Close() {
+	if c.view != nil {
+		c.view.Close()
+	}
+}
+
+type batcher struct {
+	limit   int
+	take    func([]*wire.HistoryRow, int) bool
+	rows    []*wire.HistoryRow
+	bytes   int
+	stopped bool
+}
+
+func (b *batcher) flush() {
+	if len(b.rows) > 0 {
+		b.stopped, b.rows, b.bytes = !b.take(b.rows, b.bytes), nil, 0
+	}
+}
+
+// readHomes returns the home at which it has stopped, and how far it has got there, unless it has read all up to the clock.
+func (b *batcher) readHomes(disk store.Reader, table uint64, at *wire.ShippingCursor, clockUs uint64) (home, throughUs uint64, ended bool) {
+	if at.ThroughUs >= clockUs {
+		return 0, 0, true
+	}
+	home, throughUs = at.First, at.ThroughUs
+	for _, r := range runsIn(disk, table, at.Range()) { // a home's later eras have later timestamps
+		if r.home != home {
+			home, throughUs = r.home, at.ThroughUs
+		}
+		for more := true; more && throughUs < clockUs; {
+			more = false
+			disk.Scan(r.span(throughUs+1, clockUs), false, func(key, value []byte) bool {
+				if more = b.stopped || b.bytes >= b.limit; !more && len(value) > 0 {
+					_, throughUs = parseRowKey(key)
+					b.rows, b.bytes = append(b.rows, shippedRow(value, throughUs)), b.bytes+len(key)+len(value)
+				}
+				return !more
+			})
+			if more {
+				if b.flush(); b.stopped {
+					return home, throughUs, false
+				}
+			}
+		}
+	}
+	return 0, 0, true
+}
+
+func shippedRow(value []byte, timestampUs uint64) *wire.HistoryRow {
+	row := new(wire.HistoryRow)
+	invariant.Hold(row.UnmarshalVTUnsafe(bytes.Clone(value)) == nil, "a row of the history can be read")
+	row.TimestampUs = timestampUs
+	row.CommitUs, row.Records, row.Patches = cmp.Or(row.CommitUs, firstOf(row)), 0, nil
+	return row
+}

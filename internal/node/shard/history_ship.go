@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"heatsink/internal/node/partition"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// Ship logs an order's command, and freezes the rows that it asks for. An order without one only asks for the partition's marks.
+// It calls done once, now or from a later call.
+func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partition.Cargo, error)) {
+	s.now = now
+	g := s.tables.holder(order.Table, order.First)
+	switch {
+	case !g.leads():
+		done(nil, errNotLeading)
+		return
+	case order.Command == nil:
+		st := g.replica.State()
+		done(&partition.Cargo{Shipment: &wire.Shipment{Last: min(order.Last, st.Desc.Last), Marks: st.History.GetShipping().CloneVT().GetMarks()}}, nil)
+		return
+	case !g.replica.AsLeader().HasRoom(wire.Fullness_EXHAUSTED):
+		done(nil, errNoRoom)
+		return
+	}
+	must(s.host.Level().Raise(level.PointInTime))
+	cmd := order.Command.CloneVT()
+	cmd.Generation = g.applied().Generation
+	logCommand(g, &wire.Command{Kind: &wire.Command_Ship{Ship: cmd}}, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		lockedUs := uint64(math.MaxUint64)
+		for _, lock := range g.lead.locks.current() {
+			lockedUs = min(lockedUs, lock.TimestampUs)
+		}
+		cargo := partition.NewCargo(g.replica.State(), order, lockedUs)
+		if !cargo.HasRows() {
+			done(cargo, nil)
+			return
+		}
+		s.host.afterSync(func() {
+			if !g.retired && g.held != nil && cargo.Freeze(s.cfg.Engine, g.replica.State()) {
+				done(cargo, nil)
+			} else {
+				done(nil, errNotApplied)
+			}
+		})
+	})
+}
