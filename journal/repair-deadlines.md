@@ -100,6 +100,7 @@ A node reports what its store takes, and what is free above its reserve. Their s
 The file system's own figure was rejected: on a laptop or a build machine that other programs have filled to 85%, nothing would ever be repaired.
 
 Room is one of placement's obstacles, so balancing, merges, announcements, cells and repairs all heed it. A move counts from the moment that it is planned, at one and a half times its items' size.
+It goes on counting for 3 to 6 s after it has ended, because the node's figure may be two seconds old. At first it didn't, and [a test failed by chance](tests-that-fail-by-chance.md#a-replica-that-was-counted-nowhere).
 Room comes before zones, so a dead node whose own zone is full is rebuilt in the others. For a new table, which has no data yet, zones come first.
 
 **The limit of 80% holds for repairs too.** So a cluster that is 85% full everywhere no longer rebuilds a dead node, though it could. We chose that because a partition with two replicas serves, and a full disk refuses writes.

@@ -44,3 +44,23 @@ Those outside the store were also paused at random for up to 0.4 s. Each test go
 | Four more in the store | By our reading, they assumed that some background work had had its turn. | They wait for it, or allow for the time that passed. |
 | `TestFreeReplaysAreBounded` | It sent three times the ceiling, which was 30 million requests. Five copies exhausted 125 GB of memory. At that ceiling its bound could hardly fail. | Its ceiling is 512. It takes 10 ms, and fails without the bound. |
 | `TestAStoppingNodeHandsOverAndComesBackAsTheSameStore` | It failed once, just as the machine had run out of memory. A node has 3 s to hand over. | Nothing. It then passed 592 starved runs. |
+
+## A seed that fixed nothing
+
+The ring's `TestAPowerCutAtAnyCallLosesOnlyWhatWasNotSynced` failed in CI with "85 writes were torn, in 1 laps". It ends by checking that it went round the ring twice.
+Its seed is fixed, but Pebble's `CrashClone` draws for a folder's files in a map's order, and from the test's own generator. In 61 runs its 60 lives made 2.35 to 4.24 laps, 3.4 on average with a deviation of 0.4.
+So about one run in a thousand fell short (calculated). It now goes on past 60 lives until it has seen enough, and fails at 600.
+
+## A replica that was counted nowhere
+
+`TestARebuildStopsShortOfFillingADiskAndSaysSo` failed one run of nine: the spare disk was 80.2% full. **The fault was control's.** A move counted against a disk until it ended, and the node's own figure is up to two seconds old.
+In between, the replica was in neither, and control planned more. The model in placement's tests had reported at once. With reports two seconds old, three of its tests fail every time, at up to 81%.
+On a terabyte the excess is two seconds' worth of moves, so only small disks show it. A replica now counts for 3 to 6 s after it has arrived.
+
+| option | why not |
+|---|---|
+| Take a node's items as the least that it uses | It needs no time, but items that compress would be refused room that is there |
+| Count a replica until so many reports have come | That is right only while reports keep to one a second |
+
+The test was also weaker than it looked. In two of its first four runs it judged the disk by a figure of 3,108 bytes, from before the first move. It now waits until nothing has moved for 8 s.
+It then passed 24 runs of 24, half under the race detector, and ended 1.9 to 4.9 MB below the limit. Control leaves half a replica spare, which is about 2 MB.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
@@ -38,10 +39,16 @@ func TestARebuildStopsShortOfFillingADiskAndSaysSo(t *testing.T) {
 	added, err := rig.Machines.Add(ctx, cluster.Node)
 	Check(t, err)
 
+	// Replicas come in waves, each once control has heard how much room the last one took.
+	const settled = 8 * time.Second
 	var status inspect.Cluster
+	left, since := status.Repairs.Partitions, time.Now()
 	Check(t, workload.Until(ctx, func() error {
 		err := rig.Operator.Call(ctx, inspect.DescribeCluster, Fields{}, &status)
-		if r := status.Repairs; err == nil && (r.Partitions == 16 || status.Moves > 0 || !strings.Contains(r.Summary, "80%")) {
+		if status.Moves > 0 || status.Repairs.Partitions != left {
+			left, since = status.Repairs.Partitions, time.Now()
+		}
+		if r := status.Repairs; err == nil && (r.Partitions == 16 || time.Since(since) < settled || !strings.Contains(r.Summary, "80%")) {
 			err = fmt.Errorf("%d moves, and %+v", status.Moves, r)
 		}
 		return err

@@ -217,7 +217,7 @@ func (c *Cluster) Remove(id ID) {
 
 // change is the only way to alter a partition. It keeps the nodes' sums true.
 func (c *Cluster) change(p *partition, alter func()) {
-	stepped := p.step != nil
+	stepped, receiver := p.step != nil, p.receiver()
 	c.count(p, -1)
 	alter()
 	if seats := c.seatsOf(p); !slices.Equal(seats, p.seats) {
@@ -232,6 +232,9 @@ func (c *Cluster) change(p *partition, alter func()) {
 		p.leader = p.step.to
 	}
 	c.count(p, +1)
+	if receiver != p.receiver() && slices.Contains(p.seats, receiver) {
+		receiver.disk.arrived += p.Bytes
+	}
 	if stepped && p.step == nil {
 		c.stepping = remove(c.stepping, p)
 	} else if !stepped && p.step != nil {

@@ -15,12 +15,17 @@ const (
 	overfilled, relieved = 0.9, 0.85
 	// freeingTime lets a node give back the room of the replicas that have left it, before its disk is judged again.
 	freeingTime = time.Minute
+	// weighingTime lets a replica that has arrived show in a report. A node weighs its store each second, and reports each second.
+	weighingTime = 3 * time.Second
 	// unknownRoom is that of a node of release 0.4, which doesn't say. The sum of many doesn't overflow.
 	unknownRoom = 1 << 50
 )
 
 type disk struct {
 	size, used int64
+	// The bytes of the items that used may still lack: those that have arrived since a moment, and in the weighingTime before it.
+	arrived, arrivedBefore int64
+	arrivedSince           time.Duration
 
 	overfill     imbalance
 	keeps        int64 // while it is shedding: how many bytes of items may stay
@@ -35,6 +40,9 @@ func diskSpace(bytes int64) int64 { return bytes + bytes/2 }
 func (c *Cluster) SetDisk(address string, size, used int64) {
 	d := &c.node(address).disk
 	d.size, d.used = size, used
+	if c.planned >= d.arrivedSince+weighingTime {
+		d.arrived, d.arrivedBefore, d.arrivedSince = 0, d.arrived, c.planned
+	}
 }
 
 // OutOfRoom reports whether some replica has to leave its node, and no other has room for it.
@@ -45,7 +53,15 @@ func (n *node) room() int64 {
 	if n.disk.size == 0 {
 		return unknownRoom
 	}
-	return int64(mostFilled*float64(n.disk.size)) - n.disk.used - diskSpace(n.arriving.bytes)
+	return int64(mostFilled*float64(n.disk.size)) - n.disk.used - diskSpace(n.arriving.bytes+n.disk.arrived+n.disk.arrivedBefore)
+}
+
+// receiver returns the node that is being sent a replica, if any is.
+func (p *partition) receiver() *node {
+	if p.step != nil && p.step.kind == Move {
+		return p.step.to
+	}
+	return p.refill
 }
 
 // fits reports whether the disk has room for a replica of the partition, which is nil if it is new.

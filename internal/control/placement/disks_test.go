@@ -5,15 +5,16 @@ import (
 	"time"
 )
 
-// disks reports for a world's nodes, whose items take half as much again as their size.
+// disks reports for a world's nodes, whose items take half as much again as their size. Like real reports, these are two seconds old.
 type disks struct {
 	*world
-	sizes map[string]float64
+	sizes   map[string]float64
+	weighed []map[string]float64
 }
 
 // withDisks makes 100 GB of items on each node fill so much of its disk.
 func withDisks(t *testing.T, nodes int, filled float64) *disks {
-	d := &disks{withData(t, nodes, 100*gb), map[string]float64{}}
+	d := &disks{world: withData(t, nodes, 100*gb), sizes: map[string]float64{}}
 	d.SetGrace(testGrace, testGrace)
 	for address := range d.zones {
 		d.sizes[address] = 150 * gb / filled
@@ -42,8 +43,9 @@ func (d *disks) run(length time.Duration) (moves int) {
 		}
 		d.pending = nil
 		used := d.used()
+		d.weighed = append(d.weighed, used)[max(0, len(d.weighed)-2):]
 		for address, size := range d.sizes {
-			d.SetDisk(address, int64(size), int64(used[address]))
+			d.SetDisk(address, int64(size), int64(d.weighed[0][address]))
 		}
 		for _, s := range done {
 			if s.Kind == Move && used[s.To] > mostFilled*d.sizes[s.To] {
