@@ -588,7 +588,7 @@ type Settings struct {
 	SplitBytes    uint64                 `protobuf:"varint,6,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`      // the size at which a partition splits
 	TtlAttribute  string                 `protobuf:"bytes,7,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	History       *HistorySettings       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`       // absent unless the table has had a stream
+	History       *HistorySettings       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`       // absent unless the table has had a stream, or point-in-time recovery
 	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"` // it takes LoadCommands, and no client can reach it
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
 	CombineWrites bool                   `protobuf:"varint,270,opt,name=combine_writes,json=combineWrites,proto3" json:"combine_writes,omitempty"`
@@ -1805,6 +1805,7 @@ type Command struct {
 	//	*Command_Pledge
 	//	*Command_Merge
 	//	*Command_Load
+	//	*Command_Ship
 	//	*Command_Feed
 	//	*Command_Entries
 	//	*Command_Denials
@@ -1972,6 +1973,15 @@ func (x *Command) GetLoad() *LoadCommand {
 	return nil
 }
 
+func (x *Command) GetShip() *ShipCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Ship); ok {
+			return x.Ship
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFeed() *FeedCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Feed); ok {
@@ -2079,6 +2089,10 @@ type Command_Load struct {
 	Load *LoadCommand `protobuf:"bytes,70,opt,name=load,proto3,oneof"`
 }
 
+type Command_Ship struct {
+	Ship *ShipCommand `protobuf:"bytes,71,opt,name=ship,proto3,oneof"`
+}
+
 type Command_Feed struct {
 	Feed *FeedCommand `protobuf:"bytes,240,opt,name=feed,proto3,oneof"`
 }
@@ -2126,6 +2140,8 @@ func (*Command_Pledge) isCommand_Kind() {}
 func (*Command_Merge) isCommand_Kind() {}
 
 func (*Command_Load) isCommand_Kind() {}
+
+func (*Command_Ship) isCommand_Kind() {}
 
 func (*Command_Feed) isCommand_Kind() {}
 
@@ -3444,7 +3460,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\tcut.proto\x1a\rhistory.proto\x1a\vindex.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\tcut.proto\x1a\rhistory.proto\x1a\vindex.proto\x1a\x0eshipping.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -3622,7 +3638,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xcf\a\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xff\a\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
@@ -3637,7 +3653,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x06settle\x18\x1c \x01(\x04H\x00R\x06settle\x124\n" +
 	"\x06pledge\x18\x1e \x01(\v2\x1a.heatsink.v1.PledgeCommandH\x00R\x06pledge\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
-	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04load\x12/\n" +
+	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04load\x12.\n" +
+	"\x04ship\x18G \x01(\v2\x18.heatsink.v1.ShipCommandH\x00R\x04ship\x12/\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.heatsink.v1.FeedCommandH\x00R\x04feed\x128\n" +
 	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentries\x128\n" +
 	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenials\x12F\n" +
@@ -3815,16 +3832,17 @@ var file_partition_proto_goTypes = []any{
 	(*TransactionState)(nil),     // 44: heatsink.v1.TransactionState
 	(*Cut)(nil),                  // 45: heatsink.v1.Cut
 	(*Comparison)(nil),           // 46: heatsink.v1.Comparison
-	(*FeedCommand)(nil),          // 47: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),       // 48: heatsink.v1.EntriesCommand
-	(*TransactionCommand)(nil),   // 49: heatsink.v1.TransactionCommand
-	(*CompareCommand)(nil),       // 50: heatsink.v1.CompareCommand
-	(*Lock)(nil),                 // 51: heatsink.v1.Lock
-	(*Commitment)(nil),           // 52: heatsink.v1.Commitment
-	(*Undo)(nil),                 // 53: heatsink.v1.Undo
-	(*EntryChange)(nil),          // 54: heatsink.v1.EntryChange
-	(*TrimStep)(nil),             // 55: heatsink.v1.TrimStep
-	(*Dispute)(nil),              // 56: heatsink.v1.Dispute
+	(*ShipCommand)(nil),          // 47: heatsink.v1.ShipCommand
+	(*FeedCommand)(nil),          // 48: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),       // 49: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil),   // 50: heatsink.v1.TransactionCommand
+	(*CompareCommand)(nil),       // 51: heatsink.v1.CompareCommand
+	(*Lock)(nil),                 // 52: heatsink.v1.Lock
+	(*Commitment)(nil),           // 53: heatsink.v1.Commitment
+	(*Undo)(nil),                 // 54: heatsink.v1.Undo
+	(*EntryChange)(nil),          // 55: heatsink.v1.EntryChange
+	(*TrimStep)(nil),             // 56: heatsink.v1.TrimStep
+	(*Dispute)(nil),              // 57: heatsink.v1.Dispute
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -3865,43 +3883,44 @@ var file_partition_proto_depIdxs = []int32{
 	14, // 35: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
 	26, // 36: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
 	27, // 37: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	47, // 38: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	48, // 39: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	16, // 40: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
-	49, // 41: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
-	45, // 42: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
-	50, // 43: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
-	24, // 44: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
-	23, // 45: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	22, // 46: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	51, // 47: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
-	52, // 48: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
-	53, // 49: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
-	54, // 50: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	54, // 51: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	38, // 52: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
-	2,  // 53: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 54: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 55: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 56: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 57: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	31, // 58: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	32, // 59: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	55, // 60: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
-	54, // 61: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	54, // 62: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	53, // 63: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
-	30, // 64: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	42, // 65: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	30, // 66: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	18, // 67: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	23, // 68: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
-	56, // 69: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	47, // 38: heatsink.v1.Command.ship:type_name -> heatsink.v1.ShipCommand
+	48, // 39: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	49, // 40: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	16, // 41: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	50, // 42: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	45, // 43: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
+	51, // 44: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
+	24, // 45: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
+	23, // 46: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	22, // 47: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	52, // 48: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	53, // 49: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	54, // 50: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
+	55, // 51: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	55, // 52: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	38, // 53: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
+	2,  // 54: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 55: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 56: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 57: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 58: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	31, // 59: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	32, // 60: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	56, // 61: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
+	55, // 62: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	55, // 63: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	54, // 64: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
+	30, // 65: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	42, // 66: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	30, // 67: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	18, // 68: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	23, // 69: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
+	57, // 70: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3913,6 +3932,7 @@ func file_partition_proto_init() {
 	file_cut_proto_init()
 	file_history_proto_init()
 	file_index_proto_init()
+	file_shipping_proto_init()
 	file_transaction_proto_init()
 	file_partition_proto_msgTypes[19].OneofWrappers = []any{
 		(*Command_Write)(nil),
@@ -3925,6 +3945,7 @@ func file_partition_proto_init() {
 		(*Command_Pledge)(nil),
 		(*Command_Merge)(nil),
 		(*Command_Load)(nil),
+		(*Command_Ship)(nil),
 		(*Command_Feed)(nil),
 		(*Command_Entries)(nil),
 		(*Command_Denials)(nil),
