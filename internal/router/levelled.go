@@ -33,6 +33,13 @@ func (c levelledControl) UpdateTable(ctx context.Context, update *wire.TableUpda
 	return c.ControlClient.UpdateTable(ctx, update, options...)
 }
 
+func (c levelledControl) RestoreBackup(ctx context.Context, restore *wire.RestoreRequest, options ...grpc.CallOption) (*wire.Table, error) {
+	if err := c.require(ctx, restore); err != nil {
+		return nil, err
+	}
+	return c.ControlClient.RestoreBackup(ctx, restore, options...)
+}
+
 // require asks control before it refuses, since the router may not have heard yet that an upgrade was finished.
 func (c levelledControl) require(ctx context.Context, request proto.Message) error {
 	needed := level.Needed(request)

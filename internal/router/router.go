@@ -76,7 +76,6 @@ func Run(ctx context.Context, cfg Config) error {
 	inspect.AddCalls(door, backend)
 	recent := &recentTraffic{source: backend.takeTraffic, since: time.Now()}
 	inspect.Prober{Controls: control.Probe, Nodes: dispatcher.Health, Traffic: recent.rates}.AddCall(door)
-	door.Mount(console.New(door, backend, backend.date.Now))
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -90,6 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return backend.readyForTraffic()
 	}
 	obs.SetReady(ready)
+	door.Mount(answeringHealthChecks(console.New(door, backend, backend.date.Now), ready))
 	address := nameOf(cmp.Or(cfg.Advertise, listener.Addr().String()))
 	var reporting sync.WaitGroup
 	reporting.Go(func() {

@@ -156,10 +156,10 @@ func TestACopyEndsWithItsSourcesCapacityWhereverItIsKilled(t *testing.T) {
 	}
 	const small, none = `"ProvisionedThroughput":{"ReadCapacityUnits":5,"WriteCapacityUnits":7}`, noLimit
 	for members, want := range map[string][]units{
-		warm(120_000, 40_000) + "," + globals(indexOn("by-cup", ","+warm(120_000, 50_000), "cup")):  {{none, none}, {none, none}, {120_000, 40_000}, {120_000, 50_000}},
-		warm(12_000, 1000) + "," + globals(indexOn("by-cup", ","+warm(12_000, 1000), "cup")):        {{12_000, none}, {none, none}, {12_000, 2000}, {12_000, 2000}}, // the default here is lower
-		`"OnDemandThroughput":{"MaxWriteRequestUnits":90},` + globals(indexOn("by-cup", "", "cup")): {{none, 90}, {none, none}, {2000, 90}, {2000, 2000}},
-		small + "," + globals(indexOn("by-cup", ","+small, "cup")):                                  {{5, 7}, {5, 7}, {5, 7}, {5, 7}},
+		warm(120_000, 40_000) + "," + globals(indexOn("by-cup", ","+warm(120_000, 50_000), "cup")):      {{none, none}, {none, none}, {120_000, 40_000}, {120_000, 50_000}},
+		warm(12_000, 1000) + "," + globals(indexOn("by-cup", ","+warm(12_000, 1000), "cup")):            {{12_000, none}, {none, none}, {12_000, 2000}, {12_000, 2000}}, // the default here is lower
+		`"OnDemandThroughput":{"MaxWriteRequestUnits":90},` + globals(indexOn("by-cup", "", "cup")):     {{none, 90}, {none, none}, {2000, 90}, {2000, 2000}},
+		small + "," + globals(indexOn("by-cup", ","+small, "cup")):                                      {{5, 7}, {5, 7}, {5, 7}, {5, 7}},
 		small + "," + warm(900, 3) + "," + globals(indexOn("by-cup", ","+small+","+warm(5, 80), "cup")): {{900, 7}, {5, 80}, {900, 7}, {5, 80}},
 	} {
 		for changes, killed := 0, true; killed; changes++ {

@@ -30,7 +30,7 @@ type fakeCluster struct {
 
 type fakeTable struct {
 	description
-	warmFor map[string]units // as set, by index
+	warmFor   map[string]units // as set, by index
 	tags      map[string]string
 	expiresBy string
 	items     map[string]string // by key

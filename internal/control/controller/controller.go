@@ -28,6 +28,9 @@ type Policy struct {
 	SplitBytes    uint64        `default:"1073741824" help:"Size at which a partition splits."`
 	Grace         time.Duration `placeholder:"TIME" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere (default: as long as the rebuild would take, from 20s to 30m)."`
 	MergeAfter    time.Duration `default:"5m" help:"How long partitions that were split for heat stay apart once they have cooled."`
+	// EncryptedAtRest lets tools that insist on SSESpecification make tables. It encrypts nothing, and is off by default because only
+	// the operator knows whether it is true. Turn it on once every --dir and the store of backups are encrypted. See journal/on-demand.md.
+	EncryptedAtRest bool `help:"Declares that the disks of all nodes and control processes, and the store of backups, are encrypted. Tables may then ask for SSESpecification."`
 }
 
 // Config is what a Controller is made from, besides the records.

@@ -113,6 +113,7 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if err != nil {
 		return nil, err
 	}
+	restored.Encrypted = *cmp.Or(request.Encrypted, new(backup.Table.Encrypted && s.cfg.EncryptedAtRest))
 	if err := s.onDemand.carryOver(now, backup.Table, restored); err != nil {
 		return nil, err
 	}
@@ -125,7 +126,7 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 }
 
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
-	if err := cmp.Or(s.cfg.check(meta), requireForImport(now, s.Levels, meta)); err != nil {
+	if err := cmp.Or(s.cfg.check(meta), requireForImport(now, s.Levels, meta), s.cfg.requireForEncryption(now, s.Levels, meta.Encrypted)); err != nil {
 		return err
 	}
 	switch t := s.tables.byName[meta.Name]; {
@@ -169,7 +170,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.onDemand.carryOver(now, t.Table, meta)); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.cfg.check(meta), requireForImport(now, s.Levels, meta)); err != nil {
+	if err := cmp.Or(s.cfg.check(meta), requireForImport(now, s.Levels, meta), s.cfg.requireForEncryption(now, s.Levels, update.GetEncrypted())); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(s.streams.apply(now, update.Stream, t, meta), s.Shipping.apply(now, update.RecoveryDays, meta)); err != nil {
@@ -235,6 +236,7 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	}
 	found := s.tables.describe(t)
 	found.Preparation, found.Spread = t.Table.Preparation, s.preparations.describe(t)
+	found.Encrypted = found.Encrypted && s.cfg.EncryptedAtRest // the declaration may have been withdrawn
 	found.Warming = s.enlargements.warming(t)
 	for _, g := range found.GlobalIndexes {
 		g.State.Warming = s.enlargements.warming(s.tables.byID[g.Table])

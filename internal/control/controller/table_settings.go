@@ -158,6 +158,18 @@ func requireForImport(now time.Duration, levels *Levels, t *wire.Table) error {
 	return levels.Require(now, level.Imports)
 }
 
+// requireForEncryption keeps a table from claiming an encryption that nobody has said is there.
+func (p Policy) requireForEncryption(now time.Duration, levels *Levels, asked bool) error {
+	switch {
+	case !asked:
+		return nil
+	case !p.EncryptedAtRest:
+		return invalid("Heatsink doesn't encrypt data itself. It accepts SSESpecification once an operator has encrypted the disks and the store of backups, " +
+			"and declared that with control's --encrypted-at-rest")
+	}
+	return levels.Require(now, level.Encryption)
+}
+
 // initialPartitions is for a table that has passed check.
 func initialPartitions(t *wire.Table, settings *wire.Settings, bytes int64) int {
 	// A table that is about to be filled starts with room to grow, or its first nodes would take all of it before it had split.
@@ -191,6 +203,9 @@ func apply(update *wire.TableUpdate, meta *wire.Table) {
 	// entry.
 	if update.DeletionProtection != nil {
 		meta.DeletionProtection = *update.DeletionProtection
+	}
+	if update.Encrypted != nil {
+		meta.Encrypted = *update.Encrypted
 	}
 	if meta.Tags == nil {
 		meta.Tags = map[string]string{}

@@ -101,6 +101,7 @@ func (b backupCalls) startRestore(ctx context.Context, scope dynamo.Scope, in *r
 	backup, err := b.Control().DescribeBackup(ctx, name)
 	switch s := status.Convert(err); s.Code() {
 	case codes.OK:
+		restore.Encrypted = in.SSESpecificationOverride.Change(backup.Table.Encrypted)
 		if restore.Billing, err = in.Billing(backup.Table.Billing); err != nil {
 			return nil, err
 		}

@@ -36,6 +36,9 @@ func description(table *wire.Table) object {
 	if table.Restore != nil {
 		d["RestoreSummary"] = restoreSummary(table)
 	}
+	if table.Encrypted {
+		d["SSEDescription"] = object{"Status": "ENABLED"}
+	}
 	mode := request.Provisioned
 	if table.Billing.GetPayPerRequest() {
 		mode = request.PayPerRequest

@@ -309,7 +309,7 @@ func TestWhatIsUnsupportedIsRejectedByName(t *testing.T) {
 	d.call("BatchWriteItem", `{'RequestItems':{'players':[{'DeleteRequest':{'Key':{'pk':{'S':'a'}},'Expected':{}}}]}}`).fails(400, "ValidationException", "Expected")
 	d.call("UpdateTable", `{'TableName':'players','ReplicaUpdates':[{}]}`).fails(400, "ValidationException", "ReplicaUpdates")
 	for name, value := range map[string]string{
-		"SSESpecification": `{'Enabled':true}`, "TableClass": `'STANDARD_INFREQUENT_ACCESS'`, "ResourcePolicy": `'{}'`,
+		"SSESpecification": `{'Enabled':true,'KMSMasterKeyId':'mine'}`, "TableClass": `'STANDARD_INFREQUENT_ACCESS'`, "ResourcePolicy": `'{}'`,
 	} {
 		d.call("CreateTable", `{`+table+`,'`+name+`':`+value+`}`).fails(400, "ValidationException", name)
 	}

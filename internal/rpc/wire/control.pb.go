@@ -462,6 +462,7 @@ type Table struct {
 	Tags               map[string]string `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	TtlAttribute       string            `protobuf:"bytes,6,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	DeletionProtection bool              `protobuf:"varint,7,opt,name=deletion_protection,json=deletionProtection,proto3" json:"deletion_protection,omitempty"`
+	Encrypted          bool              `protobuf:"varint,111,opt,name=encrypted,proto3" json:"encrypted,omitempty"`                // its owner has asked for encryption at rest, which the operator provides: see control's --encrypted-at-rest
 	CreatedBy          string            `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // an access key, whose limits apply
 	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                     // the local ones
 	GlobalIndexes      []*GlobalIndex    `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
@@ -571,6 +572,13 @@ func (x *Table) GetTtlAttribute() string {
 func (x *Table) GetDeletionProtection() bool {
 	if x != nil {
 		return x.DeletionProtection
+	}
+	return false
+}
+
+func (x *Table) GetEncrypted() bool {
+	if x != nil {
+		return x.Encrypted
 	}
 	return false
 }
@@ -1534,6 +1542,7 @@ type TableUpdate struct {
 	RemoveTags         []string               `protobuf:"bytes,4,rep,name=remove_tags,json=removeTags,proto3" json:"remove_tags,omitempty"`
 	TtlAttribute       *string                `protobuf:"bytes,5,opt,name=ttl_attribute,json=ttlAttribute,proto3,oneof" json:"ttl_attribute,omitempty"`
 	DeletionProtection *bool                  `protobuf:"varint,6,opt,name=deletion_protection,json=deletionProtection,proto3,oneof" json:"deletion_protection,omitempty"`
+	Encrypted          *bool                  `protobuf:"varint,111,opt,name=encrypted,proto3,oneof" json:"encrypted,omitempty"`
 	// The router has found that the change doesn't fit the table as it is. Control makes that final, unless another attempt came first.
 	Rejection *Rejection `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// What the router saw of the settings that it changes, and made their new values from. If they are others by now, control rejects the update.
@@ -1618,6 +1627,13 @@ func (x *TableUpdate) GetTtlAttribute() string {
 func (x *TableUpdate) GetDeletionProtection() bool {
 	if x != nil && x.DeletionProtection != nil {
 		return *x.DeletionProtection
+	}
+	return false
+}
+
+func (x *TableUpdate) GetEncrypted() bool {
+	if x != nil && x.Encrypted != nil {
+		return *x.Encrypted
 	}
 	return false
 }
@@ -3365,6 +3381,7 @@ type RestoreRequest struct {
 	Indexes       *IndexChoice           `protobuf:"bytes,150,opt,name=indexes,proto3" json:"indexes,omitempty"`                                  // of the local ones; absent to keep them all
 	GlobalIndexes []*GlobalIndex         `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"` // all that it is to have
 	AllSettings   bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`      // as in Restore
+	Encrypted     *bool                  `protobuf:"varint,111,opt,name=encrypted,proto3,oneof" json:"encrypted,omitempty"`                       // absent to keep the backup's, if the cluster is encrypted
 	By            string                 `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                             // an access key, whose limits apply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3452,6 +3469,13 @@ func (x *RestoreRequest) GetGlobalIndexes() []*GlobalIndex {
 func (x *RestoreRequest) GetAllSettings() bool {
 	if x != nil {
 		return x.AllSettings
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetEncrypted() bool {
+	if x != nil && x.Encrypted != nil {
+		return *x.Encrypted
 	}
 	return false
 }
@@ -4791,7 +4815,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x94\f\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xb2\f\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -4799,7 +4823,8 @@ const file_control_proto_rawDesc = "" +
 	"\abilling\x18\x04 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x120\n" +
 	"\x04tags\x18\x05 \x03(\v2\x1c.heatsink.v1.Table.TagsEntryR\x04tags\x12#\n" +
 	"\rttl_attribute\x18\x06 \x01(\tR\fttlAttribute\x12/\n" +
-	"\x13deletion_protection\x18\a \x01(\bR\x12deletionProtection\x12\x1d\n" +
+	"\x13deletion_protection\x18\a \x01(\bR\x12deletionProtection\x12\x1c\n" +
+	"\tencrypted\x18o \x01(\bR\tencrypted\x12\x1d\n" +
 	"\n" +
 	"created_by\x18P \x01(\tR\tcreatedBy\x12-\n" +
 	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12@\n" +
@@ -4921,7 +4946,7 @@ const file_control_proto_rawDesc = "" +
 	"writeUnits\x12+\n" +
 	"\x04warm\x18n \x01(\v2\x17.heatsink.v1.ThroughputR\x04warm\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xf8\x06\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa9\a\n" +
 	"\vTableUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12@\n" +
@@ -4929,23 +4954,26 @@ const file_control_proto_rawDesc = "" +
 	"\vremove_tags\x18\x04 \x03(\tR\n" +
 	"removeTags\x12(\n" +
 	"\rttl_attribute\x18\x05 \x01(\tH\x00R\fttlAttribute\x88\x01\x01\x124\n" +
-	"\x13deletion_protection\x18\x06 \x01(\bH\x01R\x12deletionProtection\x88\x01\x01\x124\n" +
+	"\x13deletion_protection\x18\x06 \x01(\bH\x01R\x12deletionProtection\x88\x01\x01\x12!\n" +
+	"\tencrypted\x18o \x01(\bH\x02R\tencrypted\x88\x01\x01\x124\n" +
 	"\trejection\x18\a \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12!\n" +
 	"\ffounding_was\x18( \x01(\x06R\vfoundingWas\x125\n" +
 	"\vbilling_was\x18\b \x01(\v2\x14.heatsink.v1.BillingR\n" +
 	"billingWas\x12/\n" +
-	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +
+	"\x11ttl_attribute_was\x18\t \x01(\tH\x03R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x01(\v2\x18.heatsink.v1.IndexUpdateR\rglobalIndexes\x122\n" +
 	"\x06stream\x18\x98\x01 \x01(\v2\x19.heatsink.v1.StreamChangeR\x06stream\x12(\n" +
-	"\rrecovery_days\x18G \x01(\rH\x03R\frecoveryDays\x88\x01\x01\x12&\n" +
+	"\rrecovery_days\x18G \x01(\rH\x04R\frecoveryDays\x88\x01\x01\x12&\n" +
 	"\x0eprepared_table\x18\x8d\x01 \x01(\x06R\rpreparedTable\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\x1a:\n" +
 	"\fSetTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_ttl_attributeB\x16\n" +
-	"\x14_deletion_protectionB\x14\n" +
+	"\x14_deletion_protectionB\f\n" +
+	"\n" +
+	"_encryptedB\x14\n" +
 	"\x12_ttl_attribute_wasB\x10\n" +
 	"\x0e_recovery_days\"\xda\x01\n" +
 	"\x11ListTablesRequest\x12\x14\n" +
@@ -5104,7 +5132,7 @@ const file_control_proto_rawDesc = "" +
 	"\bonly_own\x18\x03 \x01(\bR\aonlyOwn\"W\n" +
 	"\fTimelineList\x123\n" +
 	"\ttimelines\x18\x01 \x03(\v2\x15.heatsink.v1.TimelineR\ttimelines\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x99\x03\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xca\x03\n" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12/\n" +
 	"\x05point\x18Q \x01(\v2\x19.heatsink.v1.RestorePointR\x05point\x12\x14\n" +
@@ -5113,8 +5141,11 @@ const file_control_proto_rawDesc = "" +
 	"\trejection\x18\x04 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x123\n" +
 	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\"\n" +
-	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\xbe\x03\n" +
+	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12!\n" +
+	"\tencrypted\x18o \x01(\bH\x00R\tencrypted\x88\x01\x01\x12\x0e\n" +
+	"\x02by\x18P \x01(\tR\x02byB\f\n" +
+	"\n" +
+	"_encrypted\"\xbe\x03\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -5575,6 +5606,7 @@ func file_control_proto_init() {
 	file_traffic_proto_init()
 	file_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
+	file_control_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -86,6 +86,7 @@ func (m *Table) CloneVT() *Table {
 	r.Billing = m.Billing.CloneVT()
 	r.TtlAttribute = m.TtlAttribute
 	r.DeletionProtection = m.DeletionProtection
+	r.Encrypted = m.Encrypted
 	r.CreatedBy = m.CreatedBy
 	r.Preparation = m.Preparation.CloneVT()
 	r.Streams = m.Streams.CloneVT()
@@ -425,6 +426,10 @@ func (m *TableUpdate) CloneVT() *TableUpdate {
 	if rhs := m.DeletionProtection; rhs != nil {
 		tmpVal := *rhs
 		r.DeletionProtection = &tmpVal
+	}
+	if rhs := m.Encrypted; rhs != nil {
+		tmpVal := *rhs
+		r.Encrypted = &tmpVal
 	}
 	if rhs := m.TtlAttributeWas; rhs != nil {
 		tmpVal := *rhs
@@ -1043,6 +1048,10 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		}
 		r.GlobalIndexes = tmpContainer
 	}
+	if rhs := m.Encrypted; rhs != nil {
+		tmpVal := *rhs
+		r.Encrypted = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1605,6 +1614,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.Warming != that.Warming {
 		return false
 	}
+	if this.Encrypted != that.Encrypted {
+		return false
+	}
 	if !this.Preparation.EqualVT(that.Preparation) {
 		return false
 	}
@@ -2091,6 +2103,9 @@ func (this *TableUpdate) EqualVT(that *TableUpdate) bool {
 		return false
 	}
 	if this.By != that.By {
+		return false
+	}
+	if p, q := this.Encrypted, that.Encrypted; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if !this.Preparation.EqualVT(that.Preparation) {
@@ -3014,6 +3029,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 	if !this.Point.EqualVT(that.Point) {
 		return false
 	}
+	if p, q := this.Encrypted, that.Encrypted; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if !this.Indexes.EqualVT(that.Indexes) {
 		return false
 	}
@@ -3932,6 +3950,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Encrypted {
+		i--
+		if m.Encrypted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Warming {
 		i--
@@ -4944,6 +4974,18 @@ func (m *TableUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Encrypted != nil {
+		i--
+		if *m.Encrypted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.By) > 0 {
 		i -= len(m.By)
@@ -6749,6 +6791,18 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.Encrypted != nil {
+		i--
+		if *m.Encrypted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Point != nil {
 		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8184,6 +8238,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.Warming {
 		n += 3
 	}
+	if m.Encrypted {
+		n += 3
+	}
 	if m.Preparation != nil {
 		l = m.Preparation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8550,6 +8607,9 @@ func (m *TableUpdate) SizeVT() (n int) {
 	l = len(m.By)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Encrypted != nil {
+		n += 3
 	}
 	if m.Preparation != nil {
 		l = m.Preparation.SizeVT()
@@ -9229,6 +9289,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	if m.Point != nil {
 		l = m.Point.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Encrypted != nil {
+		n += 3
 	}
 	if m.Indexes != nil {
 		l = m.Indexes.SizeVT()
@@ -10892,6 +10955,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Warming = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encrypted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Encrypted = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
@@ -13373,6 +13456,27 @@ func (m *TableUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.By = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encrypted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Encrypted = &b
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
@@ -17605,6 +17709,27 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encrypted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Encrypted = &b
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)

@@ -45,7 +45,8 @@ const (
 
 	PointInTime Level = 5 // a table's history can be shipped to the store of backups, and restored from there
 
-	Warmth Level = 5 // tables have a warm throughput, and on-demand ones have partitions for nothing else but their load
+	Encryption Level = 5 // a table records that its owner asked for encryption at rest
+	Warmth     Level = 5 // tables have a warm throughput, and on-demand ones have partitions for nothing else but their load
 
 	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
 	BasedDeposits Level = 5 // a large deposit is a base and a difference
@@ -94,6 +95,8 @@ var introduced = map[Level][]string{
 
 		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"Request.client", "Request.back_to_back",
+
+		"Table.encrypted", "TableUpdate.encrypted", "RestoreRequest.encrypted",
 
 		// Warm throughput.
 		"Billing.warm", "Settings.warm", "Throughput.reads", "Throughput.writes", "Table.warming", "IndexState.warming",

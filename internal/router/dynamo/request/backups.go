@@ -99,10 +99,7 @@ type RestoreTarget struct {
 	BillingModeOverride           string
 	ProvisionedThroughputOverride *ProvisionedThroughput
 	OnDemandThroughputOverride    *OnDemandThroughput
-	SSESpecificationOverride      struct {
-		Enabled                 bool
-		SSEType, KMSMasterKeyId string
-	}
+	SSESpecificationOverride      *SSESpecification
 
 	LocalSecondaryIndexOverride  []IndexDefinition
 	GlobalSecondaryIndexOverride []GlobalIndex

@@ -141,13 +141,23 @@ type settings struct {
 	WarmThroughput            *WarmThroughput
 	DeletionProtectionEnabled *bool
 	StreamSpecification       *StreamSpecification
+	SSESpecification          *SSESpecification
 
-	// Tools send these even to say that they want none of it.
-	SSESpecification struct {
-		Enabled                 bool
-		SSEType, KMSMasterKeyId string
+	TableClass string // tools send it even to ask for the usual one
+}
+
+// An SSESpecification asks for encryption at rest. Control knows whether the cluster has that.
+type SSESpecification struct {
+	Enabled                 bool
+	SSEType, KMSMasterKeyId string
+}
+
+// Change returns whether a table is to be shown as encrypted, or nil if that is to stay as it is.
+func (s *SSESpecification) Change(was bool) *bool {
+	if s == nil || !s.Enabled && !was { // tools send it even to ask for none, which needs no level
+		return nil
 	}
-	TableClass string
+	return &s.Enabled
 }
 
 func (s *settings) constrain(broken *violations) {
@@ -155,6 +165,9 @@ func (s *settings) constrain(broken *violations) {
 		broken.enum("BillingMode", s.BillingMode, []string{Provisioned, PayPerRequest})
 	}
 	s.ProvisionedThroughput.constrain(broken, "")
+	if sse := s.SSESpecification; sse != nil && sse.SSEType != "" {
+		broken.enum("sSESpecification.sSEType", sse.SSEType, []string{"AES256", "KMS"})
+	}
 	s.WarmThroughput.constrain(broken, "")
 	s.StreamSpecification.constrain(broken)
 }
@@ -189,9 +202,11 @@ func (t *ProvisionedThroughput) constrain(broken *violations, path string) {
 }
 
 func (s *settings) supported() error {
-	switch {
-	case s.SSESpecification.Enabled || s.SSESpecification.SSEType != "" || s.SSESpecification.KMSMasterKeyId != "":
-		return Unsupported("encryption at rest (SSESpecification)")
+	switch sse := cmp.Or(s.SSESpecification, new(SSESpecification)); {
+	case sse.KMSMasterKeyId != "": // its owner would count on that key's being revoked
+		return Unsupported("encryption under a key of the table's own (KMSMasterKeyId in SSESpecification)")
+	case sse.SSEType != "" && !sse.Enabled:
+		return item.BadParameter("SSEType can not be specified if Enabled is false")
 	case s.TableClass != "" && s.TableClass != "STANDARD":
 		return Unsupported("the TableClass " + s.TableClass)
 	}
@@ -272,6 +287,7 @@ func (r *CreateTable) Build() (*wire.Table, error) {
 		return nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
 	}
 	table := &wire.Table{Name: name, DeletionProtection: r.DeletionProtectionEnabled != nil && *r.DeletionProtectionEnabled}
+	table.Encrypted = r.SSESpecification != nil && r.SSESpecification.Enabled
 	if table.PartitionKey, table.SortKey, err = keysOf(r.KeySchema, r.AttributeDefinitions); err != nil {
 		return nil, err
 	}
@@ -358,7 +374,7 @@ func (r *UpdateTable) Check() error {
 		return err
 	}
 	if !r.changesBilling() && !r.changesMore() {
-		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, WarmThroughput, StreamSpecification, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
+		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, WarmThroughput, SSESpecification, StreamSpecification, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
 	}
 	return nil
 }
@@ -368,12 +384,13 @@ func (r *UpdateTable) changesBilling() bool {
 }
 
 func (r *UpdateTable) changesMore() bool {
-	return r.DeletionProtectionEnabled != nil || r.StreamSpecification != nil || len(r.GlobalSecondaryIndexUpdates) > 0
+	return r.DeletionProtectionEnabled != nil || r.SSESpecification != nil || r.StreamSpecification != nil || len(r.GlobalSecondaryIndexUpdates) > 0
 }
 
 // Build returns the change that is asked of the table.
 func (r *UpdateTable) Build(table *wire.Table) (_ *wire.TableUpdate, err error) {
 	update := &wire.TableUpdate{Name: table.Name, DeletionProtection: r.DeletionProtectionEnabled, Stream: r.StreamSpecification.change()}
+	update.Encrypted = r.SSESpecification.Change(table.Encrypted)
 	if r.changesBilling() {
 		update.BillingWas = table.Billing
 		if update.Billing, err = r.billing(table.Billing); err != nil {
