@@ -9,9 +9,7 @@ RUN go mod download
 COPY cmd cmd
 COPY internal internal
 COPY deploy deploy
-COPY docs docs
-COPY README.md CHANGELOG.md ./
-RUN deploy/release "$VERSION" "$TARGETARCH" && mv dist/heatsink-*-linux-"$TARGETARCH" /heatsink
+RUN NO_ARCHIVES=1 deploy/release "$VERSION" "$TARGETARCH" && mv dist/heatsink-*-linux-"$TARGETARCH" /heatsink
 
 # A node's or control's restart mark is in /dev/shm, which a container loses when it is restarted.
 # Mount the host's there: docs/runbooks/power-cut.md says why.

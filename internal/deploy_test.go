@@ -49,8 +49,32 @@ func TestTheExamplesAreFitForProduction(t *testing.T) {
 		if setting("PRIVATE_NETWORK") != "" || setting("TLS_CERT") == "" || setting("TLS_KEY") == "" {
 			t.Errorf("the routers of the example for %s don't insist on TLS", name)
 		}
+		if setting("BACKUP_EVERY") == "" || setting("BACKUPS") == "" && !strings.Contains(example, "secretRef: {name: heatsink-backups}") {
+			t.Errorf("the example for %s makes no backups", name)
+		}
 		if controls, ceiling := strings.Count(setting("CONTROL"), ",")+1, setting("CEILING"); controls != 5 || ceiling != "10000" {
 			t.Errorf("the example for %s has %d control processes, and a ceiling of %s, which isn't the one that was measured", name, controls, ceiling)
+		}
+	}
+}
+
+func TestTheStepsForKubernetesMakeAllThatTheyUse(t *testing.T) {
+	_, steps, _ := strings.Cut(read(t, ".md")["docs/operations.md"], "### Containers and Kubernetes")
+	if loop := matches(`(?s)for role in control node router; do(.*?)done`, steps); len(loop) == 1 {
+		for _, role := range []string{"control", "node", "router"} {
+			steps += strings.ReplaceAll(loop[0], "$role", role)
+		}
+	}
+	made := matches(`kubectl create secret \w+ (\S+)`, steps)
+	for _, secret := range matches(`(?:secretName: |secretRef: \{name: )([\w-]+)`, read(t, ".yaml")["deploy/kubernetes/heatsink.yaml"]) {
+		if !slices.Contains(made, secret) {
+			t.Errorf("no step makes the secret %s", secret)
+		}
+	}
+	exported := matches(`secrets export --secrets secrets \S+ (\S+)`, steps)
+	for _, folder := range matches(`--from-file=(\S+)`, steps) {
+		if !slices.Contains(exported, folder) {
+			t.Errorf("no step makes the folder %s", folder)
 		}
 	}
 }

@@ -49,13 +49,15 @@ spec:
         - name: control
           image: heatsink:0.5.0
           args: [control]
-          envFrom: [{configMapRef: {name: heatsink}}]
+          envFrom: [{configMapRef: {name: heatsink}}, {secretRef: {name: heatsink-backups}}] # the bucket, and the keys to it
           env:
             - {name: HEATSINK_LISTEN, value: "0.0.0.0:7000"}
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HEATSINK_ADVERTISE, value: "$(POD).control:7000"}
             - {name: HEATSINK_DIR, value: /data/control}
             - {name: HEATSINK_CEILING, value: "10000"}
+            - {name: HEATSINK_BACKUP_EVERY, value: 24h}
+            - {name: HEATSINK_BACKUP_KEEP, value: 168h}
           ports: [{name: metrics, containerPort: 9000}]
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
           resources: {requests: {cpu: "2", memory: 2Gi}}
@@ -109,7 +111,7 @@ spec:
         - name: node
           image: heatsink:0.5.0
           args: [node]
-          envFrom: [{configMapRef: {name: heatsink}}]
+          envFrom: [{configMapRef: {name: heatsink}}, {secretRef: {name: heatsink-backups}}] # nodes write the backups
           env:
             - {name: HEATSINK_LISTEN, value: "0.0.0.0:7100"}
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
