@@ -49,8 +49,10 @@ var imagesFor = map[wire.Stream_View]wire.Images{wire.Stream_KEYS_ONLY: wire.Ima
 // historySettings returns what the table's partitions must know of its streams, and of its recovery.
 func historySettings(meta *wire.Table) *wire.HistorySettings {
 	s := meta.Streams
-	if s.GetEra() == 0 && meta.RecoveryDays == nil {
-		return nil
+	if s.GetEra() == 0 { // a creator's wish for a stream has none
+		if s = nil; meta.RecoveryDays == nil {
+			return nil
+		}
 	}
 	era := max(s.GetEra(), 1) // a stream that comes later has a higher one
 	settings := &wire.HistorySettings{Era: era, OldestEra: era, KeepS: uint32(keptForShipping.Seconds()), Shipped: meta.GetRecoveryDays() > 0}

@@ -17,7 +17,7 @@ import (
 
 // checkEnding waits for the cluster to be whole, reads everything back, and looks inside.
 func (w *world) checkEnding() {
-	if !w.await(Recovers, w.unsettled) || !w.readBack() || !w.bank.checkEnding() || !w.guilds.checkEnding() || !w.consumers.checkEnding() || !w.histories.checkEnding() {
+	if !w.await(Recovers, w.unsettled) || !w.readBack() || !w.bank.checkEnding() || !w.guilds.checkEnding() || !w.consumers.checkEnding() || !w.histories.checkEnding() || !w.shipper.checkEnding() {
 		return
 	}
 	w.control.restrained = true // it may have many partitions still to spread, and a group that is being moved is not idle

@@ -35,8 +35,16 @@ type historyWatch struct {
 	bytes     int64                    // of all the rows that have been filed
 	crowded   bool                     // some disk has been short of room for them
 
-	commits     map[uint64]uint64 // by operation
-	lastCommits map[string]uint64 // by item
+	commits     map[uint64]uint64           // by operation
+	lastCommits map[string]uint64           // by item
+	changes     map[uint64][]records.Record // by table: each row's last record, in the order of filing
+}
+
+func newHistoryWatch(w *world) *historyWatch {
+	return &historyWatch{
+		w: w, retention: shortRetention, eras: map[tableEra]*watchedEra{}, logged: map[string]time.Duration{},
+		commits: map[uint64]uint64{}, lastCommits: map[string]uint64{}, changes: map[uint64][]records.Record{},
+	}
 }
 
 type tableEra struct{ table, era uint64 }
@@ -144,7 +152,11 @@ func (h *historyWatch) filing(key, value []byte) {
 	row := &wire.HistoryRow{Home: at.Home, TimestampUs: at.TimestampUs}
 	must(row.UnmarshalVT(value))
 	all, err := records.Records(row)
+	if len(row.Patches) == 0 { // only recovery reads it
+		all, err = []records.Record{{Position: at, CommitUs: cmp.Or(row.CommitUs, at.TimestampUs+1-uint64(row.Records)), Hash: row.Hash, Key: row.Key, New: row.Item}}, nil
+	}
 	must(err)
+	h.changes[table] = append(h.changes[table], all[len(all)-1])
 	e.rows[at] = &filedRow{bytes.Clone(value), all[0].TimestampUs, h.logged[string(slices.Concat(row.Key, row.Patches, row.Item))], 0}
 	h.bytes += int64(len(key) + len(value))
 	w.counts["rows filed"]++

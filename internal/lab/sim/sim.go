@@ -100,8 +100,9 @@ type world struct {
 	bank      *bank   // nil unless there are transactions
 	guilds    *guilds // nil unless a table has global indexes
 
-	histories *historyWatch // nil unless tables have streams
-	consumers *consumers    // likewise, and keep all their records
+	histories *historyWatch // nil unless tables have histories
+	consumers *consumers    // nil unless they have streams that keep all their records
+	shipper   *shipper      // nil unless tables have point-in-time recovery
 	seals     *sealWatch    // nil unless there are planned reboots
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
@@ -199,7 +200,7 @@ func (w *world) survive(play func()) {
 
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
-	if seed := w.history.Seed; seed%2 == 0 && !hasStreams(seed) && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstBankSeed) && !among(seed, firstProxiedSeed) {
+	if seed := w.history.Seed; seed%2 == 0 && !hasStreams(seed) && !shipsHistories(seed) && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstBankSeed) && !among(seed, firstProxiedSeed) {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
@@ -228,6 +229,9 @@ func (w *world) play() {
 	}
 	if hasStreams(w.history.Seed) {
 		w.control.watchHistories()
+	}
+	if shipsHistories(w.history.Seed) {
+		w.control.shipHistories()
 	}
 	w.meddle()
 	if comparesReplicas(w.history.Seed) {

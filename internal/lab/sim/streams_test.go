@@ -12,7 +12,7 @@ func TestSeedsWithStreams(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := (*seeds + 99) / 100
-			totals := runAll(t, family+streamedSeeds+*first%50_000, n)
+			totals := runAll(t, family+streamedSeeds+*first%shippedStretch, n)
 			wanted := []string{"records read", "eras", "shards resumed", "latest iterators"}
 			if family == firstGlobalIndexSeed {
 				wanted = append(wanted, "records of expiry", "items compared with their last records")

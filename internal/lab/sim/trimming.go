@@ -23,10 +23,7 @@ func trimsStreams(seed uint64) bool { return seed%1_000_000 >= trimmedSeeds }
 // watchHistories comes before the tables' creation is first tried.
 func (c *control) watchHistories() {
 	w := c.w
-	w.histories = &historyWatch{
-		w: w, retention: shortRetention, eras: map[tableEra]*watchedEra{}, logged: map[string]time.Duration{},
-		commits: map[uint64]uint64{}, lastCommits: map[string]uint64{},
-	}
+	w.histories = newHistoryWatch(w)
 	if !trimsStreams(w.history.Seed) {
 		w.histories.retention, w.consumers = time.Hour, c.addStreams()
 		return

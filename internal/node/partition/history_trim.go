@@ -136,7 +136,7 @@ func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64) *wire.
 			return false
 		})
 	}
-	step.Runs = append(step.Runs, needlessMarks(marks, int(h.Shards))...)
+	step.Runs = append(step.Runs, needlessMarks(marks, int(max(h.Shards, 1)))...)
 	return step
 }
 
