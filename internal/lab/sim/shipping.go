@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"heatsink/internal/backup/archive"
@@ -271,6 +272,12 @@ func (s *shipper) prune() {
 	}
 	_ = s.store.DeleteManifests(s.ctx, s.last.Line) // likewise
 	s.aged = s.last
+}
+
+// isAhead reports whether a row waits for the table's other partitions, whose clocks are behind its own. It accepts nil.
+func (s *shipper) isAhead(table, timestampUs uint64) bool {
+	return s != nil && timestampUs > uint64(s.w.wallMs())*1000 &&
+		slices.ContainsFunc(shipped.Find(s.last, table).GetCursors(), func(c *wire.ShippingCursor) bool { return c.ThroughUs < timestampUs })
 }
 
 // checkEnding waits until the store has each table as its replicas do, and then judges all restores. It accepts nil.

@@ -68,7 +68,7 @@ func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
 		return true
 	}
 	s.Marks = slices.DeleteFunc(s.Marks, func(m *wire.ShippingState_Mark) bool {
-		return m.Line == cmd.Line || !slices.Contains(cmd.Lines, m.Line)
+		return m.Line == cmd.Line || m.Round < cmd.Round && !slices.Contains(cmd.Lines, m.Line) // a command may come late
 	})
 	s.Marks = append(s.Marks, &wire.ShippingState_Mark{Line: cmd.Line, Round: cmd.Round, ClockUs: st.TimestampUs})
 	s.ReleasedUs = max(s.ReleasedUs, cmd.ShippedUs)
