@@ -41,6 +41,7 @@ type Shipper struct {
 	// Only Run uses these.
 	described map[uint64]uint64 // the versions of the tables' descriptions in the last manifest
 	checked   time.Time         // when that was made
+	marked    uint64            // the latest round that a partition has told of, which a catalog that was lost doesn't know
 
 	mu      sync.Mutex
 	problem string    // of the last round
@@ -161,7 +162,7 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 
 func (s *Shipper) begin(ctx context.Context, after uint64) (line, round uint64, err error) {
 	err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
-		line, round = c.Shipping.BeginRound(after)
+		line, round = c.Shipping.BeginRound(max(after, s.marked))
 		return nil
 	})
 	return line, round, err
@@ -257,6 +258,9 @@ func (s *Shipper) ask(ctx context.Context, request *wire.ShipRequest, orders map
 			defer taking.Unlock()
 			trouble = cmp.Or(trouble, err)
 			for i, shipment := range response.GetShipments() {
+				for _, m := range shipment.Marks {
+					s.marked = max(s.marked, m.Round)
+				}
 				if shipment.Problem == "" {
 					take(orders[i], shipment)
 				} else if trouble == nil {
@@ -304,7 +308,7 @@ func (s *Shipper) open(ctx context.Context, line uint64, own bool, sources []con
 
 // beginLine goes on from the latest manifest that the catalog or the partitions know of. Only they can tell this cluster's from its copy's.
 func (s *Shipper) beginLine(ctx context.Context, ancestor *wire.ShippingManifest, sources []controller.Source) (*wire.ShippingManifest, error) {
-	orders, marked, answered := map[string][]*wire.ShipOrder{}, map[uint64]uint64{}, false
+	orders, marked, answered := map[string][]*wire.ShipOrder{}, map[uint64]bool{}, false
 	for _, t := range sources {
 		for _, p := range t.Partitions {
 			orders[p.Leader] = append(orders[p.Leader], &wire.ShipOrder{Table: t.ID, First: p.Hashes.First, Last: p.Hashes.Last})
@@ -313,23 +317,22 @@ func (s *Shipper) beginLine(ctx context.Context, ancestor *wire.ShippingManifest
 	trouble := s.ask(ctx, &wire.ShipRequest{Url: s.m.store.url}, orders, time.Now().Add(s.work()), func(_ *wire.ShipOrder, shipment *wire.Shipment) {
 		answered = true
 		for _, m := range shipment.Marks {
-			marked[m.Line] = max(marked[m.Line], m.Round)
+			marked[m.Line] = true
 		}
 	})
 	if !answered && (trouble != nil || ancestor == nil) {
 		return nil, cmp.Or(trouble, errNothingToShip)
 	}
-	var after uint64
 	for _, line := range slices.Sorted(maps.Keys(marked)) {
 		m, err := s.store.Latest(ctx, line)
 		if err != nil && !errors.Is(err, archive.ErrDamaged) {
 			return nil, err
 		}
-		if after = max(after, marked[line]); m.GetRound() > ancestor.GetRound() {
+		if m.GetRound() > ancestor.GetRound() {
 			ancestor = m
 		}
 	}
-	line, round, err := s.begin(ctx, max(after, ancestor.GetRound()))
+	line, round, err := s.begin(ctx, ancestor.GetRound())
 	if err != nil {
 		return nil, err
 	}

@@ -164,7 +164,7 @@ func (s *shipper) obey(m *machine, request *wire.ShipRequest, order *wire.ShipOr
 	k := m.process.workerOf(order.Table)
 	k.post(func() {
 		k.shard.Ship(k.now(), order, func(cargo *partition.Cargo, err error) {
-			if err != nil {
+			if err != nil || cargo.Problem != "" {
 				done(nil)
 				return
 			}
@@ -274,10 +274,11 @@ func (s *shipper) prune() {
 	s.aged = s.last
 }
 
-// isAhead reports whether a row waits for the table's other partitions, whose clocks are behind its own. It accepts nil.
-func (s *shipper) isAhead(table, timestampUs uint64) bool {
-	return s != nil && timestampUs > uint64(s.w.wallMs())*1000 &&
-		slices.ContainsFunc(shipped.Find(s.last, table).GetCursors(), func(c *wire.ShippingCursor) bool { return c.ThroughUs < timestampUs })
+// waitsForClocks reports whether a table's rows stay because some of its partitions' clocks are hours ahead of the others'. It accepts nil.
+func (s *shipper) waitsForClocks(table uint64) bool {
+	return s != nil && slices.ContainsFunc(shipped.Find(s.last, table).GetCursors(), func(c *wire.ShippingCursor) bool {
+		return c.ThroughUs > uint64(s.w.wallMs()+shortRetention.Milliseconds())*1000
+	})
 }
 
 // checkEnding waits until the store has each table as its replicas do, and then judges all restores. It accepts nil.

@@ -56,10 +56,15 @@ func fits(st *wire.PartitionState, cmd *wire.ShipCommand) bool {
 	})
 }
 
+// IsLate reports whether the partition has had a later round's command, of any line. Its cursors would no longer fit.
+func IsLate(st *wire.PartitionState, cmd *wire.ShipCommand) bool {
+	return slices.ContainsFunc(st.History.GetShipping().GetMarks(), func(m *wire.ShippingState_Mark) bool { return m.Round > cmd.Round })
+}
+
 func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
 	s := st.History.GetShipping()
 	switch begins := cmd.Window == cmd.Round; {
-	case cmd.Generation != st.Desc.Generation || s == nil && begins || cmd.Round < markOf(s, cmd.Line).GetRound():
+	case cmd.Generation != st.Desc.Generation || s == nil && begins || IsLate(st, cmd):
 		return false
 	case begins:
 		s.Window, s.Marks, s.ReleasedUs = cmd.Window, nil, 0
@@ -68,7 +73,7 @@ func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
 		return true
 	}
 	s.Marks = slices.DeleteFunc(s.Marks, func(m *wire.ShippingState_Mark) bool {
-		return m.Line == cmd.Line || m.Round < cmd.Round && !slices.Contains(cmd.Lines, m.Line) // a command may come late
+		return m.Line == cmd.Line || !slices.Contains(cmd.Lines, m.Line)
 	})
 	s.Marks = append(s.Marks, &wire.ShippingState_Mark{Line: cmd.Line, Round: cmd.Round, ClockUs: st.TimestampUs})
 	s.ReleasedUs = max(s.ReleasedUs, cmd.ShippedUs)

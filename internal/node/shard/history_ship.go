@@ -18,9 +18,12 @@ func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partit
 	case !g.leads():
 		done(nil, errNotLeading)
 		return
-	case order.Command == nil:
-		st := g.replica.State()
-		done(&partition.Cargo{Shipment: &wire.Shipment{Last: min(order.Last, st.Desc.Last), Marks: st.History.GetShipping().CloneVT().GetMarks()}}, nil)
+	case order.Command == nil || partition.IsLate(g.replica.State(), order.Command):
+		answer := &wire.Shipment{Marks: g.replica.State().History.GetShipping().CloneVT().GetMarks()}
+		if order.Command != nil {
+			answer.Problem = "a partition has been shipped in a later round"
+		}
+		done(&partition.Cargo{Shipment: answer}, nil)
 		return
 	case !g.replica.AsLeader().HasRoom(wire.Fullness_EXHAUSTED):
 		done(nil, errNoRoom)
