@@ -58,8 +58,8 @@ type Config struct {
 // Run runs a control process until the context ends.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
-	if cfg.Ceiling == 0 || cfg.DefaultBudget == 0 || cfg.SplitBytes == 0 {
-		return errors.New("--ceiling, --default-budget and --split-bytes must be at least 1")
+	if cfg.Ceiling == 0 || cfg.SplitBytes == 0 {
+		return errors.New("--ceiling and --split-bytes must be at least 1")
 	}
 	if cfg.ShipEvery < 100*time.Millisecond || cfg.ShipEvery > time.Minute {
 		return errors.New("--ship-every must be from 100ms to 1m")

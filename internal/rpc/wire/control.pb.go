@@ -462,6 +462,7 @@ type Table struct {
 	Tags               map[string]string `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	TtlAttribute       string            `protobuf:"bytes,6,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	DeletionProtection bool              `protobuf:"varint,7,opt,name=deletion_protection,json=deletionProtection,proto3" json:"deletion_protection,omitempty"`
+	Encrypted          bool              `protobuf:"varint,111,opt,name=encrypted,proto3" json:"encrypted,omitempty"`                // its owner has asked for encryption at rest, which the operator provides: see control's --encrypted-at-rest
 	CreatedBy          string            `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // an access key, whose limits apply
 	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                     // the local ones
 	GlobalIndexes      []*GlobalIndex    `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
@@ -475,7 +476,8 @@ type Table struct {
 	CreatedMs            int64         `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
 	ReadBudget           uint64        `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
 	WriteBudget          uint64        `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
-	Bytes                int64         `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported, with its indexes' entries
+	Warming              bool          `protobuf:"varint,110,opt,name=warming,proto3" json:"warming,omitempty"` // only from DescribeTable: its partitions are still being split or spread for its billing
+	Bytes                int64         `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`      // as last reported, with its indexes' entries
 	Items                int64         `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
 	IndexCounts          []*IndexCount `protobuf:"bytes,151,rep,name=index_counts,json=indexCounts,proto3" json:"index_counts,omitempty"` // as in PartitionState
 	Partitions           uint32        `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
@@ -574,6 +576,13 @@ func (x *Table) GetDeletionProtection() bool {
 	return false
 }
 
+func (x *Table) GetEncrypted() bool {
+	if x != nil {
+		return x.Encrypted
+	}
+	return false
+}
+
 func (x *Table) GetCreatedBy() string {
 	if x != nil {
 		return x.CreatedBy
@@ -656,6 +665,13 @@ func (x *Table) GetWriteBudget() uint64 {
 		return x.WriteBudget
 	}
 	return 0
+}
+
+func (x *Table) GetWarming() bool {
+	if x != nil {
+		return x.Warming
+	}
+	return false
 }
 
 func (x *Table) GetBytes() int64 {
@@ -860,6 +876,7 @@ func (x *GlobalIndex) GetState() *IndexState {
 // IndexState is what has been reported of a global index. Its fields mean what a Table's do.
 type IndexState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Warming       bool                   `protobuf:"varint,110,opt,name=warming,proto3" json:"warming,omitempty"` // as in Table
 	Status        Table_Status           `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
 	ReadBudget    uint64                 `protobuf:"varint,2,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"`
 	WriteBudget   uint64                 `protobuf:"varint,3,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
@@ -900,6 +917,13 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IndexState) GetWarming() bool {
+	if x != nil {
+		return x.Warming
+	}
+	return false
 }
 
 func (x *IndexState) GetStatus() Table_Status {
@@ -1398,8 +1422,11 @@ type Billing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PayPerRequest bool                   `protobuf:"varint,1,opt,name=pay_per_request,json=payPerRequest,proto3" json:"pay_per_request,omitempty"`
 	// ProvisionedThroughput, or OnDemandThroughput, where zero means the cluster's default.
-	ReadUnits     uint64 `protobuf:"varint,2,opt,name=read_units,json=readUnits,proto3" json:"read_units,omitempty"`
-	WriteUnits    uint64 `protobuf:"varint,3,opt,name=write_units,json=writeUnits,proto3" json:"write_units,omitempty"`
+	ReadUnits  uint64 `protobuf:"varint,2,opt,name=read_units,json=readUnits,proto3" json:"read_units,omitempty"`
+	WriteUnits uint64 `protobuf:"varint,3,opt,name=write_units,json=writeUnits,proto3" json:"write_units,omitempty"`
+	// WarmThroughput: what the table has partitions for, however idle it is. On demand that is all it has them for, and the message is
+	// present even if it is empty. One that lacks it was made below level 5, and goes by the rules of release 0.4 (see Grows).
+	Warm          *Throughput `protobuf:"bytes,110,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1482,13 @@ func (x *Billing) GetWriteUnits() uint64 {
 	return 0
 }
 
+func (x *Billing) GetWarm() *Throughput {
+	if x != nil {
+		return x.Warm
+	}
+	return nil
+}
+
 type TableName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1508,6 +1542,7 @@ type TableUpdate struct {
 	RemoveTags         []string               `protobuf:"bytes,4,rep,name=remove_tags,json=removeTags,proto3" json:"remove_tags,omitempty"`
 	TtlAttribute       *string                `protobuf:"bytes,5,opt,name=ttl_attribute,json=ttlAttribute,proto3,oneof" json:"ttl_attribute,omitempty"`
 	DeletionProtection *bool                  `protobuf:"varint,6,opt,name=deletion_protection,json=deletionProtection,proto3,oneof" json:"deletion_protection,omitempty"`
+	Encrypted          *bool                  `protobuf:"varint,111,opt,name=encrypted,proto3,oneof" json:"encrypted,omitempty"`
 	// The router has found that the change doesn't fit the table as it is. Control makes that final, unless another attempt came first.
 	Rejection *Rejection `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// What the router saw of the settings that it changes, and made their new values from. If they are others by now, control rejects the update.
@@ -1592,6 +1627,13 @@ func (x *TableUpdate) GetTtlAttribute() string {
 func (x *TableUpdate) GetDeletionProtection() bool {
 	if x != nil && x.DeletionProtection != nil {
 		return *x.DeletionProtection
+	}
+	return false
+}
+
+func (x *TableUpdate) GetEncrypted() bool {
+	if x != nil && x.Encrypted != nil {
+		return *x.Encrypted
 	}
 	return false
 }
@@ -3339,6 +3381,7 @@ type RestoreRequest struct {
 	Indexes       *IndexChoice           `protobuf:"bytes,150,opt,name=indexes,proto3" json:"indexes,omitempty"`                                  // of the local ones; absent to keep them all
 	GlobalIndexes []*GlobalIndex         `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"` // all that it is to have
 	AllSettings   bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`      // as in Restore
+	Encrypted     *bool                  `protobuf:"varint,111,opt,name=encrypted,proto3,oneof" json:"encrypted,omitempty"`                       // absent to keep the backup's, if the cluster is encrypted
 	By            string                 `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                             // an access key, whose limits apply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3426,6 +3469,13 @@ func (x *RestoreRequest) GetGlobalIndexes() []*GlobalIndex {
 func (x *RestoreRequest) GetAllSettings() bool {
 	if x != nil {
 		return x.AllSettings
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetEncrypted() bool {
+	if x != nil && x.Encrypted != nil {
+		return *x.Encrypted
 	}
 	return false
 }
@@ -4765,7 +4815,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xfa\v\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xb2\f\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -4773,7 +4823,8 @@ const file_control_proto_rawDesc = "" +
 	"\abilling\x18\x04 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x120\n" +
 	"\x04tags\x18\x05 \x03(\v2\x1c.heatsink.v1.Table.TagsEntryR\x04tags\x12#\n" +
 	"\rttl_attribute\x18\x06 \x01(\tR\fttlAttribute\x12/\n" +
-	"\x13deletion_protection\x18\a \x01(\bR\x12deletionProtection\x12\x1d\n" +
+	"\x13deletion_protection\x18\a \x01(\bR\x12deletionProtection\x12\x1c\n" +
+	"\tencrypted\x18o \x01(\bR\tencrypted\x12\x1d\n" +
 	"\n" +
 	"created_by\x18P \x01(\tR\tcreatedBy\x12-\n" +
 	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12@\n" +
@@ -4789,7 +4840,8 @@ const file_control_proto_rawDesc = "" +
 	"created_ms\x18\v \x01(\x03R\tcreatedMs\x12\x1f\n" +
 	"\vread_budget\x18\f \x01(\x04R\n" +
 	"readBudget\x12!\n" +
-	"\fwrite_budget\x18\r \x01(\x04R\vwriteBudget\x12\x14\n" +
+	"\fwrite_budget\x18\r \x01(\x04R\vwriteBudget\x12\x18\n" +
+	"\awarming\x18n \x01(\bR\awarming\x12\x14\n" +
 	"\x05bytes\x18\x0e \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05items\x18\x0f \x01(\x03R\x05items\x12;\n" +
 	"\findex_counts\x18\x97\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\vindexCounts\x12\x1e\n" +
@@ -4833,9 +4885,10 @@ const file_control_proto_rawDesc = "" +
 	"ALLOCATING\x10\x00\x12\x0f\n" +
 	"\vBACKFILLING\x10\x01\x12\t\n" +
 	"\x05READY\x10\x02\x12\f\n" +
-	"\bDROPPING\x10\x03\"\x8c\x02\n" +
+	"\bDROPPING\x10\x03\"\xa6\x02\n" +
 	"\n" +
-	"IndexState\x121\n" +
+	"IndexState\x12\x18\n" +
+	"\awarming\x18n \x01(\bR\awarming\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.heatsink.v1.Table.StatusR\x06status\x12\x1f\n" +
 	"\vread_budget\x18\x02 \x01(\x04R\n" +
 	"readBudget\x12!\n" +
@@ -4884,15 +4937,16 @@ const file_control_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\rR\x04keys\x12\x17\n" +
 	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\x12+\n" +
-	"\x06spread\x18\x06 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\"q\n" +
+	"\x06spread\x18\x06 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\"\x9e\x01\n" +
 	"\aBilling\x12&\n" +
 	"\x0fpay_per_request\x18\x01 \x01(\bR\rpayPerRequest\x12\x1d\n" +
 	"\n" +
 	"read_units\x18\x02 \x01(\x04R\treadUnits\x12\x1f\n" +
 	"\vwrite_units\x18\x03 \x01(\x04R\n" +
-	"writeUnits\"\x1f\n" +
+	"writeUnits\x12+\n" +
+	"\x04warm\x18n \x01(\v2\x17.heatsink.v1.ThroughputR\x04warm\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xf8\x06\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa9\a\n" +
 	"\vTableUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12@\n" +
@@ -4900,23 +4954,26 @@ const file_control_proto_rawDesc = "" +
 	"\vremove_tags\x18\x04 \x03(\tR\n" +
 	"removeTags\x12(\n" +
 	"\rttl_attribute\x18\x05 \x01(\tH\x00R\fttlAttribute\x88\x01\x01\x124\n" +
-	"\x13deletion_protection\x18\x06 \x01(\bH\x01R\x12deletionProtection\x88\x01\x01\x124\n" +
+	"\x13deletion_protection\x18\x06 \x01(\bH\x01R\x12deletionProtection\x88\x01\x01\x12!\n" +
+	"\tencrypted\x18o \x01(\bH\x02R\tencrypted\x88\x01\x01\x124\n" +
 	"\trejection\x18\a \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12!\n" +
 	"\ffounding_was\x18( \x01(\x06R\vfoundingWas\x125\n" +
 	"\vbilling_was\x18\b \x01(\v2\x14.heatsink.v1.BillingR\n" +
 	"billingWas\x12/\n" +
-	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +
+	"\x11ttl_attribute_was\x18\t \x01(\tH\x03R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x01(\v2\x18.heatsink.v1.IndexUpdateR\rglobalIndexes\x122\n" +
 	"\x06stream\x18\x98\x01 \x01(\v2\x19.heatsink.v1.StreamChangeR\x06stream\x12(\n" +
-	"\rrecovery_days\x18G \x01(\rH\x03R\frecoveryDays\x88\x01\x01\x12&\n" +
+	"\rrecovery_days\x18G \x01(\rH\x04R\frecoveryDays\x88\x01\x01\x12&\n" +
 	"\x0eprepared_table\x18\x8d\x01 \x01(\x06R\rpreparedTable\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\x1a:\n" +
 	"\fSetTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_ttl_attributeB\x16\n" +
-	"\x14_deletion_protectionB\x14\n" +
+	"\x14_deletion_protectionB\f\n" +
+	"\n" +
+	"_encryptedB\x14\n" +
 	"\x12_ttl_attribute_wasB\x10\n" +
 	"\x0e_recovery_days\"\xda\x01\n" +
 	"\x11ListTablesRequest\x12\x14\n" +
@@ -5075,7 +5132,7 @@ const file_control_proto_rawDesc = "" +
 	"\bonly_own\x18\x03 \x01(\bR\aonlyOwn\"W\n" +
 	"\fTimelineList\x123\n" +
 	"\ttimelines\x18\x01 \x03(\v2\x15.heatsink.v1.TimelineR\ttimelines\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x99\x03\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xca\x03\n" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12/\n" +
 	"\x05point\x18Q \x01(\v2\x19.heatsink.v1.RestorePointR\x05point\x12\x14\n" +
@@ -5084,8 +5141,11 @@ const file_control_proto_rawDesc = "" +
 	"\trejection\x18\x04 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x123\n" +
 	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\"\n" +
-	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\xbe\x03\n" +
+	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12!\n" +
+	"\tencrypted\x18o \x01(\bH\x00R\tencrypted\x88\x01\x01\x12\x0e\n" +
+	"\x02by\x18P \x01(\tR\x02byB\f\n" +
+	"\n" +
+	"_encrypted\"\xbe\x03\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -5342,31 +5402,32 @@ var file_control_proto_goTypes = []any{
 	(*Streams)(nil),            // 64: heatsink.v1.Streams
 	(*IndexCount)(nil),         // 65: heatsink.v1.IndexCount
 	(*TableTraffic)(nil),       // 66: heatsink.v1.TableTraffic
-	(*StreamChange)(nil),       // 67: heatsink.v1.StreamChange
-	(*Route)(nil),              // 68: heatsink.v1.Route
-	(*DateRange)(nil),          // 69: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 70: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 71: heatsink.v1.BackupFile
-	(*StoredPart)(nil),         // 72: heatsink.v1.StoredPart
-	(*IndexChoice)(nil),        // 73: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 74: heatsink.v1.Revocations
-	(*Process)(nil),            // 75: heatsink.v1.Process
-	(*Traffic)(nil),            // 76: heatsink.v1.Traffic
-	(*StreamStatus)(nil),       // 77: heatsink.v1.StreamStatus
-	(*Identity)(nil),           // 78: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 79: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 80: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 81: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 82: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 83: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 84: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 85: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 86: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 87: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 88: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 89: heatsink.v1.BackupSetList
-	(*History)(nil),            // 90: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 91: heatsink.v1.UpgradeStatus
+	(*Throughput)(nil),         // 67: heatsink.v1.Throughput
+	(*StreamChange)(nil),       // 68: heatsink.v1.StreamChange
+	(*Route)(nil),              // 69: heatsink.v1.Route
+	(*DateRange)(nil),          // 70: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 71: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 72: heatsink.v1.BackupFile
+	(*StoredPart)(nil),         // 73: heatsink.v1.StoredPart
+	(*IndexChoice)(nil),        // 74: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 75: heatsink.v1.Revocations
+	(*Process)(nil),            // 76: heatsink.v1.Process
+	(*Traffic)(nil),            // 77: heatsink.v1.Traffic
+	(*StreamStatus)(nil),       // 78: heatsink.v1.StreamStatus
+	(*Identity)(nil),           // 79: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 80: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 81: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 82: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 83: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 84: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 85: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 86: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 87: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 88: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 89: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 90: heatsink.v1.BackupSetList
+	(*History)(nil),            // 91: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 92: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	61,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -5398,133 +5459,134 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 26: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
 	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	16,  // 29: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	58,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	6,   // 31: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	16,  // 32: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	63,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	12,  // 34: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	67,  // 35: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
-	7,   // 36: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	25,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,   // 38: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	68,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	26,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	69,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	69,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	70,  // 43: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	31,  // 44: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	47,  // 45: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 46: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 47: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	71,  // 48: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	38,  // 49: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
-	35,  // 50: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	72,  // 51: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
-	59,  // 52: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
-	60,  // 53: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
-	39,  // 54: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
-	33,  // 55: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	38,  // 56: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
-	16,  // 57: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 58: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	73,  // 59: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 60: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 61: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 62: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 63: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	38,  // 64: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
-	45,  // 65: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	44,  // 66: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	74,  // 67: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	50,  // 68: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 69: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	75,  // 70: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	76,  // 71: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	77,  // 72: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
-	15,  // 73: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	49,  // 74: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	78,  // 75: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 76: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	79,  // 77: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	80,  // 78: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	78,  // 79: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 80: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 81: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 82: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 83: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 84: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 85: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 86: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 87: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 88: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	44,  // 89: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	81,  // 90: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	46,  // 91: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 92: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 93: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 94: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 95: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	42,  // 96: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	40,  // 97: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
-	38,  // 98: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
-	82,  // 99: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	82,  // 100: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	82,  // 101: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	82,  // 102: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	81,  // 103: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	83,  // 104: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	84,  // 105: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	51,  // 106: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	52,  // 107: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	53,  // 108: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 109: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 110: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	53,  // 111: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	54,  // 112: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	55,  // 113: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	85,  // 114: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	86,  // 115: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	81,  // 116: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 117: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 118: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 119: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 120: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 121: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 122: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 123: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 124: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 125: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	44,  // 126: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	47,  // 127: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	81,  // 128: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 129: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 130: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 131: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 132: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 133: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	41,  // 134: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
-	35,  // 135: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
-	87,  // 136: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	88,  // 137: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	89,  // 138: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	87,  // 139: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	48,  // 140: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	90,  // 141: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	91,  // 142: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	50,  // 143: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	81,  // 144: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	81,  // 145: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	81,  // 146: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 147: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	81,  // 148: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	81,  // 149: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	56,  // 150: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	114, // [114:151] is the sub-list for method output_type
-	77,  // [77:114] is the sub-list for method input_type
-	77,  // [77:77] is the sub-list for extension type_name
-	77,  // [77:77] is the sub-list for extension extendee
-	0,   // [0:77] is the sub-list for field type_name
+	67,  // 29: heatsink.v1.Billing.warm:type_name -> heatsink.v1.Throughput
+	16,  // 30: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	58,  // 31: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,   // 32: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16,  // 33: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	63,  // 34: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12,  // 35: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	68,  // 36: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
+	7,   // 37: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	25,  // 38: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 39: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	69,  // 40: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	26,  // 41: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	70,  // 42: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	70,  // 43: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	71,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	31,  // 45: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	47,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 47: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 48: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	72,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	38,  // 50: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
+	35,  // 51: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	73,  // 52: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
+	59,  // 53: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
+	60,  // 54: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
+	39,  // 55: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
+	33,  // 56: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	38,  // 57: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
+	16,  // 58: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 59: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	74,  // 60: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 61: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 62: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 63: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 64: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	38,  // 65: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
+	45,  // 66: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	44,  // 67: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	75,  // 68: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	50,  // 69: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 70: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	76,  // 71: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	77,  // 72: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	78,  // 73: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 74: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	49,  // 75: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	79,  // 76: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 77: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	80,  // 78: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	81,  // 79: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	79,  // 80: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 81: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 82: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 83: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 84: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 85: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 86: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 87: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 88: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 89: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	44,  // 90: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	82,  // 91: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	46,  // 92: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 93: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 94: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 95: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 96: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	42,  // 97: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	40,  // 98: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
+	38,  // 99: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
+	83,  // 100: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	83,  // 101: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	83,  // 102: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	83,  // 103: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	82,  // 104: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	84,  // 105: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	85,  // 106: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	51,  // 107: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	52,  // 108: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	53,  // 109: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 110: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 111: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	53,  // 112: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	54,  // 113: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	55,  // 114: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	86,  // 115: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	87,  // 116: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	82,  // 117: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 118: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 119: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 120: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 121: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 122: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 123: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 124: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 125: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 126: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	44,  // 127: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	47,  // 128: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	82,  // 129: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 130: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 131: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 132: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 133: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 134: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	41,  // 135: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
+	35,  // 136: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
+	88,  // 137: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	89,  // 138: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	90,  // 139: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	88,  // 140: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	48,  // 141: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	91,  // 142: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	92,  // 143: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	50,  // 144: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	82,  // 145: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	82,  // 146: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	82,  // 147: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 148: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	82,  // 149: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	82,  // 150: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	56,  // 151: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	115, // [115:152] is the sub-list for method output_type
+	78,  // [78:115] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5544,6 +5606,7 @@ func file_control_proto_init() {
 	file_traffic_proto_init()
 	file_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
+	file_control_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

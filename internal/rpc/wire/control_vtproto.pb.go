@@ -86,6 +86,7 @@ func (m *Table) CloneVT() *Table {
 	r.Billing = m.Billing.CloneVT()
 	r.TtlAttribute = m.TtlAttribute
 	r.DeletionProtection = m.DeletionProtection
+	r.Encrypted = m.Encrypted
 	r.CreatedBy = m.CreatedBy
 	r.Preparation = m.Preparation.CloneVT()
 	r.Streams = m.Streams.CloneVT()
@@ -94,6 +95,7 @@ func (m *Table) CloneVT() *Table {
 	r.CreatedMs = m.CreatedMs
 	r.ReadBudget = m.ReadBudget
 	r.WriteBudget = m.WriteBudget
+	r.Warming = m.Warming
 	r.Bytes = m.Bytes
 	r.Items = m.Items
 	r.Partitions = m.Partitions
@@ -188,6 +190,7 @@ func (m *IndexState) CloneVT() *IndexState {
 		return (*IndexState)(nil)
 	}
 	r := new(IndexState)
+	r.Warming = m.Warming
 	r.Status = m.Status
 	r.ReadBudget = m.ReadBudget
 	r.WriteBudget = m.WriteBudget
@@ -360,6 +363,7 @@ func (m *Billing) CloneVT() *Billing {
 	r.PayPerRequest = m.PayPerRequest
 	r.ReadUnits = m.ReadUnits
 	r.WriteUnits = m.WriteUnits
+	r.Warm = m.Warm.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -422,6 +426,10 @@ func (m *TableUpdate) CloneVT() *TableUpdate {
 	if rhs := m.DeletionProtection; rhs != nil {
 		tmpVal := *rhs
 		r.DeletionProtection = &tmpVal
+	}
+	if rhs := m.Encrypted; rhs != nil {
+		tmpVal := *rhs
+		r.Encrypted = &tmpVal
 	}
 	if rhs := m.TtlAttributeWas; rhs != nil {
 		tmpVal := *rhs
@@ -1040,6 +1048,10 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		}
 		r.GlobalIndexes = tmpContainer
 	}
+	if rhs := m.Encrypted; rhs != nil {
+		tmpVal := *rhs
+		r.Encrypted = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1599,6 +1611,12 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.EarlierWritesUntilMs != that.EarlierWritesUntilMs {
 		return false
 	}
+	if this.Warming != that.Warming {
+		return false
+	}
+	if this.Encrypted != that.Encrypted {
+		return false
+	}
 	if !this.Preparation.EqualVT(that.Preparation) {
 		return false
 	}
@@ -1743,6 +1761,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 		return false
 	}
 	if !this.Lag.EqualVT(that.Lag) {
+		return false
+	}
+	if this.Warming != that.Warming {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1995,6 +2016,9 @@ func (this *Billing) EqualVT(that *Billing) bool {
 	if this.WriteUnits != that.WriteUnits {
 		return false
 	}
+	if !this.Warm.EqualVT(that.Warm) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2079,6 +2103,9 @@ func (this *TableUpdate) EqualVT(that *TableUpdate) bool {
 		return false
 	}
 	if this.By != that.By {
+		return false
+	}
+	if p, q := this.Encrypted, that.Encrypted; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if !this.Preparation.EqualVT(that.Preparation) {
@@ -3002,6 +3029,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 	if !this.Point.EqualVT(that.Point) {
 		return false
 	}
+	if p, q := this.Encrypted, that.Encrypted; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if !this.Indexes.EqualVT(that.Indexes) {
 		return false
 	}
@@ -3921,6 +3951,30 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Encrypted {
+		i--
+		if m.Encrypted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Warming {
+		i--
+		if m.Warming {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.EarlierWritesUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWritesUntilMs))
 		i--
@@ -4270,6 +4324,18 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Warming {
+		i--
+		if m.Warming {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Lag != nil {
 		size, err := m.Lag.MarshalToSizedBufferVT(dAtA[:i])
@@ -4760,6 +4826,18 @@ func (m *Billing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Warm != nil {
+		size, err := m.Warm.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.WriteUnits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteUnits))
 		i--
@@ -4896,6 +4974,18 @@ func (m *TableUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Encrypted != nil {
+		i--
+		if *m.Encrypted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.By) > 0 {
 		i -= len(m.By)
@@ -6701,6 +6791,18 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.Encrypted != nil {
+		i--
+		if *m.Encrypted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Point != nil {
 		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8133,6 +8235,12 @@ func (m *Table) SizeVT() (n int) {
 	if m.EarlierWritesUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWritesUntilMs))
 	}
+	if m.Warming {
+		n += 3
+	}
+	if m.Encrypted {
+		n += 3
+	}
 	if m.Preparation != nil {
 		l = m.Preparation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8235,6 +8343,9 @@ func (m *IndexState) SizeVT() (n int) {
 	if m.Lag != nil {
 		l = m.Lag.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Warming {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8418,6 +8529,10 @@ func (m *Billing) SizeVT() (n int) {
 	if m.WriteUnits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteUnits))
 	}
+	if m.Warm != nil {
+		l = m.Warm.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8492,6 +8607,9 @@ func (m *TableUpdate) SizeVT() (n int) {
 	l = len(m.By)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Encrypted != nil {
+		n += 3
 	}
 	if m.Preparation != nil {
 		l = m.Preparation.SizeVT()
@@ -9171,6 +9289,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	if m.Point != nil {
 		l = m.Point.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Encrypted != nil {
+		n += 3
 	}
 	if m.Indexes != nil {
 		l = m.Indexes.SizeVT()
@@ -10814,6 +10935,46 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Warming = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encrypted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Encrypted = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
@@ -11532,6 +11693,26 @@ func (m *IndexState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Warming = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12657,6 +12838,42 @@ func (m *Billing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warm", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Warm == nil {
+				m.Warm = &Throughput{}
+			}
+			if err := m.Warm.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13239,6 +13456,27 @@ func (m *TableUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.By = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encrypted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Encrypted = &b
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
@@ -17471,6 +17709,27 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encrypted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Encrypted = &b
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)
