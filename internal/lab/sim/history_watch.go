@@ -40,9 +40,9 @@ type historyWatch struct {
 	changes     map[uint64][]records.Record // by table: each row's last record, in the order of filing
 }
 
-func newHistoryWatch(w *world) *historyWatch {
+func (c *control) newHistoryWatch() *historyWatch {
 	return &historyWatch{
-		w: w, retention: shortRetention, eras: map[tableEra]*watchedEra{}, logged: map[string]time.Duration{},
+		w: c.w, retention: shortRetention, eras: map[tableEra]*watchedEra{}, logged: map[string]time.Duration{},
 		commits: map[uint64]uint64{}, lastCommits: map[string]uint64{}, changes: map[uint64][]records.Record{},
 	}
 }

@@ -48,7 +48,7 @@ type shipper struct {
 func (c *control) shipHistories() {
 	w, bucket := c.w, new(shippedtest.Memory)
 	if w.histories == nil {
-		w.histories = newHistoryWatch(w)
+		w.histories = c.newHistoryWatch()
 	}
 	s := &shipper{w: w, ctx: context.Background(), archive: archive.In(bucket), bases: map[string]*shipped.Base{}}
 	s.store = shipped.In(s.archive)

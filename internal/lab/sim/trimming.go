@@ -23,7 +23,7 @@ func trimsStreams(seed uint64) bool { return seed%1_000_000 >= trimmedSeeds }
 // watchHistories comes before the tables' creation is first tried.
 func (c *control) watchHistories() {
 	w := c.w
-	w.histories = newHistoryWatch(w)
+	w.histories = c.newHistoryWatch()
 	if !trimsStreams(w.history.Seed) {
 		w.histories.retention, w.consumers = time.Hour, c.addStreams()
 		return
