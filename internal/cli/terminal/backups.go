@@ -9,7 +9,7 @@ import (
 
 // Backups lists backups. Unlike the AWS CLI, it shows what is holding one up.
 type Backups struct {
-	Table  string `arg:"" optional:"" help:"Only this table's backups, and how its restore stands if it was made from one."`
+	Table  string `arg:"" optional:"" help:"Only this table's backups, the times to which it can be restored, and how its own restore stands."`
 	Access `embed:""`
 }
 
@@ -21,10 +21,19 @@ type backupSummary struct {
 }
 
 type restoreSummary struct {
-	SourceBackupArn   string
+	SourceBackupArn   string `json:",omitempty"`
+	SourceTableID     string `json:"SourceTableId,omitempty"` // instead, if it was restored to a time
+	RestoreDateTime   float64
 	RestoreInProgress bool
 	WithSettings      bool   `json:",omitempty"`
 	Problem           string `json:",omitempty"`
+}
+
+func (r restoreSummary) source() string {
+	if r.SourceBackupArn == "" {
+		return "to " + second(r.RestoreDateTime).String()
+	}
+	return "from " + r.SourceBackupArn
 }
 
 // Run runs the command.
@@ -36,21 +45,26 @@ func (c *Backups) Run(ctx context.Context) error {
 	var found struct {
 		Table struct{ RestoreSummary *restoreSummary }
 	}
+	var timelines []timeline
 	if c.Table != "" {
+		if timelines, err = c.timelinesOf(ctx, c.Table); err != nil {
+			return err
+		}
 		err := c.client.Call(ctx, client.Dynamo+"DescribeTable", object{"TableName": c.Table}, &found)
 		if err != nil && !client.IsType(err, "ResourceNotFoundException") { // backups outlive their tables
 			return c.advise(err)
 		}
 	}
 	restore := found.Table.RestoreSummary
-	return c.show(object{"Backups": backups, "Restore": restore}, func(p *page) {
+	return c.show(object{"Backups": backups, "Timelines": timelines, "Restore": restore}, func(p *page) {
 		p.line("NAME\tSTATUS\tCREATED\tSIZE\tARN\tPROBLEM")
 		for _, b := range backups {
 			created := time.Unix(int64(b.BackupCreationDateTime), 0).UTC().Format(time.RFC3339)
 			p.row(b.BackupName, b.BackupStatus, created, size(b.BackupSizeBytes), b.BackupArn, b.Problem)
 		}
+		showTimelines(p, timelines)
 		if restore != nil && restore.RestoreInProgress {
-			p.line("\nThe table is being restored from %s. %s", restore.SourceBackupArn, harmless(restore.Problem))
+			p.line("\nThe table is being restored %s. %s", restore.source(), harmless(restore.Problem))
 		} else if restore != nil && restore.Problem != "" {
 			p.line("\n%s", harmless(restore.Problem))
 		}

@@ -46,9 +46,9 @@ type Commands struct {
 	Disputes    Disputes    `cmd:"" help:"Save the items whose replicas differed, and choose a copy of each."`
 	Upgrade     Upgrade     `cmd:"" help:"Show which release each process runs, and finish an upgrade."`
 	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`
-	Backups     Backups     `cmd:"" help:"List backups, and what holds up one that is being made or restored."`
+	Backups     Backups     `cmd:"" help:"List backups and restorable times, and what holds up one that is being made or restored."`
 	BackupAll   BackupAll   `cmd:"" help:"Back up every table, as one backup set."`
-	RestoreAll  RestoreAll  `cmd:"" help:"Restore every table of a backup set, with its settings, tags and indexes."`
+	RestoreAll  RestoreAll  `cmd:"" help:"Restore every table to one second, or from a backup set, with its settings, tags and indexes."`
 	BackupSets  BackupSets  `cmd:"" help:"List backup sets, or delete one."`
 	Import      Import      `cmd:"" help:"Load a DynamoDB export into a table, or copy tables from a running service."`
 }

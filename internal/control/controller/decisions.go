@@ -215,7 +215,7 @@ func (d *decisions) missedUntil() int64 { return d.byName[missedCalls].GetSigned
 // decides reports whether the outcome is one that a client takes as final. It retries after any other, and must then get a new attempt.
 func decides(err error) bool {
 	switch status.Code(err) {
-	case codes.OK, codes.InvalidArgument, codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition:
+	case codes.OK, codes.InvalidArgument, codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.OutOfRange, codes.Unimplemented:
 		return true
 	}
 	return false

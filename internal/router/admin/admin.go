@@ -11,6 +11,7 @@ func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
 	tableCalls{backend}.addTo(door)
 	streamCalls{backend}.addTo(door)
 	backupCalls{backend}.addTo(door)
+	recoveryCalls{backend}.addTo(door)
 	backupSetCalls{backend}.addTo(door)
 	operatorCalls{backend}.addTo(door)
 }

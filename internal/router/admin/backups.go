@@ -90,34 +90,52 @@ func (b backupCalls) restoreWithSettings(ctx context.Context, scope dynamo.Scope
 	return b.startRestore(ctx, scope, in, &wire.RestoreRequest{AllSettings: true})
 }
 
-// startRestore takes admin rights on both tables. A key's patterns are the same for all
-// its rights, so it can read the copy only if it could read the original.
 func (b backupCalls) startRestore(ctx context.Context, scope dynamo.Scope, in *request.RestoreTableFromBackup, restore *wire.RestoreRequest) (any, error) {
-	if err := cmp.Or(in.Check(), dynamo.Authorize(scope.Caller, dynamo.Admin, in.TargetTableName)); err != nil {
+	if err := checkTarget(scope, &in.RestoreTarget); err != nil {
 		return nil, err
 	}
-	name, _ := in.Backup()
-	restore.Backup, restore.Table, restore.By = name, in.TargetTableName, scope.Caller.Id
-	backup, err := b.Control().DescribeBackup(ctx, name)
-	switch s := status.Convert(err); s.Code() {
-	case codes.OK:
-		if restore.Billing, err = in.Billing(backup.Table.Billing); err != nil {
-			return nil, err
-		}
-		if restore.Indexes, err = in.Indexes(backup.Table); err != nil {
-			return nil, err
-		}
-		if restore.GlobalIndexes, err = in.GlobalIndexes(backup.Table, restore.Billing); err != nil {
-			return nil, err
-		}
-	case codes.NotFound: // an earlier attempt may have restored it before it was deleted, so control has the last word
-		restore.Rejection = &wire.Rejection{Code: uint32(s.Code()), Message: s.Message()}
-	default:
-		return nil, aboutBackup.explain(err)
+	restore.Backup, _ = in.Backup()
+	backup, err := b.Control().DescribeBackup(ctx, restore.Backup)
+	if err == nil {
+		err = fitTarget(restore, &in.RestoreTarget, backup.Table)
+	} else if status.Code(err) == codes.NotFound {
+		restore.Rejection, err = rejectionOf(err), nil
 	}
-	table, err := b.Control().RestoreBackup(ctx, restore)
 	if err != nil {
 		return nil, aboutBackup.explain(err)
+	}
+	return sendRestore(ctx, b, scope, &in.RestoreTarget, restore, aboutBackup)
+}
+
+// checkTarget takes admin rights on the new table, as well as on the old. A key's patterns are the same for all
+// its rights, so it can read the copy only if it could read the original.
+func checkTarget(scope dynamo.Scope, target *request.RestoreTarget) error {
+	return cmp.Or(target.Check(), dynamo.Authorize(scope.Caller, dynamo.Admin, target.TargetTableName))
+}
+
+// fitTarget works out the new table's settings from the old one's.
+func fitTarget(restore *wire.RestoreRequest, target *request.RestoreTarget, old *wire.Table) (err error) {
+	if restore.Billing, err = target.Billing(old.Billing); err != nil {
+		return err
+	}
+	if restore.Indexes, err = target.Indexes(old); err != nil {
+		return err
+	}
+	restore.GlobalIndexes, err = target.GlobalIndexes(old, restore.Billing)
+	return err
+}
+
+// rejectionOf is for a restore whose source isn't there. An earlier attempt may have restored it while it was, so control has the last word.
+func rejectionOf(err error) *wire.Rejection {
+	s := status.Convert(err)
+	return &wire.Rejection{Code: uint32(s.Code()), Message: s.Message()}
+}
+
+func sendRestore(ctx context.Context, b dynamo.Backend, scope dynamo.Scope, target *request.RestoreTarget, restore *wire.RestoreRequest, kinds errorKinds) (any, error) {
+	restore.Table, restore.By = target.TargetTableName, scope.Caller.Id
+	table, err := b.Control().RestoreBackup(ctx, restore)
+	if err != nil {
+		return nil, kinds.explain(err)
 	}
 	forgetEarlier(b, table)
 	return object{"TableDescription": description(table)}, nil
@@ -179,10 +197,14 @@ func backupDescription(backup *wire.Backup, err error) (any, error) {
 func restoreSummary(table *wire.Table) object {
 	restore := table.Restore
 	summary := object{
-		"SourceBackupArn":   request.BackupARN(restore.Backup),
 		"SourceTableArn":    request.ARNPrefix + restore.Backup.Table,
 		"RestoreDateTime":   epochSeconds(restore.BackupMs),
 		"RestoreInProgress": table.Restoring(),
+	}
+	if restore.Point == nil {
+		summary["SourceBackupArn"] = request.BackupARN(restore.Backup)
+	} else {
+		summary["SourceTableId"] = request.TableID(restore.Point.TableId)
 	}
 	if restore.AllSettings {
 		summary["WithSettings"] = true

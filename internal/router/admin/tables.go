@@ -31,7 +31,6 @@ func (t tableCalls) addTo(s *dynamo.Server) {
 	dynamo.Handle(s, viewing(dynamoDB+"ListTagsOfResource", dynamo.Describe), t.listTags)
 	dynamo.Handle(s, changing(dynamoDB+"UpdateTimeToLive", dynamo.Admin), t.updateTimeToLive)
 	dynamo.Handle(s, viewing(dynamoDB+"DescribeTimeToLive", dynamo.Describe), t.describeTimeToLive)
-	dynamo.Handle(s, viewing(dynamoDB+"DescribeContinuousBackups", dynamo.Describe), t.describeBackups)
 	dynamo.Handle(s, changing(heatsink+"PrepareTable", dynamo.Admin), t.prepare)
 }
 
@@ -193,13 +192,4 @@ func (t tableCalls) describeTimeToLive(ctx context.Context, scope dynamo.Scope, 
 		wait.For(ctx, pause)
 	}
 	return nil, status.Error(codes.Unavailable, "control can't be sure of the table's time to live until it has heard from the leader of each partition")
-}
-
-// describeBackups says that there are no continuous ones. Tools that manage tables ask this of every one.
-func (t tableCalls) describeBackups(ctx context.Context, scope dynamo.Scope, _ *request.OnTable) (any, error) {
-	_, err := t.Control().DescribeTable(ctx, &wire.TableName{Name: scope.Table})
-	return object{"ContinuousBackupsDescription": object{
-		"ContinuousBackupsStatus":        "DISABLED",
-		"PointInTimeRecoveryDescription": object{"PointInTimeRecoveryStatus": "DISABLED"},
-	}}, aboutTable.explain(err)
 }

@@ -6,7 +6,6 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/audit"
-	"heatsink/internal/router/dynamo/request"
 )
 
 // An auditor picks out the calls that belong in the audit log.
@@ -37,8 +36,8 @@ func (a auditor) log(f *failure, describe func() audit.Failure) {
 func (auditor) describe(c *call, op Operation, scope Scope, in any) (audit.Change, error) {
 	change := audit.Change{Table: scope.Table, By: scope.Caller.Id, From: c.http.From()}
 	_, change.Call, _ = strings.Cut(op.Target, ".")
-	if restore, ok := in.(*request.RestoreTableFromBackup); ok { // its scope is the backup's table
-		change.Table = restore.TargetTableName
+	if restore, ok := in.(interface{ Target() string }); ok { // its scope is the table that it copies
+		change.Table = restore.Target()
 	}
 	var err error
 	change.Request, err = json.Marshal(in)

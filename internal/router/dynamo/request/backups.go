@@ -12,6 +12,9 @@ import (
 
 const backupInARN = "/backup/"
 
+// lastSecond is later than any date that a caller can mean, and still fits in microseconds.
+const lastSecond = 1e10
+
 // BackupARN returns the name by which clients know a backup.
 func BackupARN(name *wire.BackupName) string { return ARNPrefix + name.Table + backupInARN + name.Id }
 
@@ -61,7 +64,6 @@ type ListBackups struct {
 
 // Build returns the page that is asked for, or nil if the call is for a type of backup that Heatsink doesn't make.
 func (r *ListBackups) Build() (_ *wire.ListBackupsRequest, err error) {
-	const lastSecond = 1e10
 	ms := func(seconds float64) int64 { return int64(math.Round(min(max(seconds, 0), lastSecond) * 1000)) }
 	list := &wire.ListBackupsRequest{FromMs: ms(r.TimeRangeLowerBound), BeforeMs: ms(r.TimeRangeUpperBound)}
 	var broken violations
@@ -90,6 +92,11 @@ func (r *ListBackups) Build() (_ *wire.ListBackupsRequest, err error) {
 // RestoreTableFromBackup is the call of that name.
 type RestoreTableFromBackup struct {
 	OnBackup
+	RestoreTarget
+}
+
+// A RestoreTarget is the part of a restore that describes the new table.
+type RestoreTarget struct {
 	TargetTableName               string
 	BillingModeOverride           string
 	ProvisionedThroughputOverride *ProvisionedThroughput
@@ -103,7 +110,10 @@ type RestoreTableFromBackup struct {
 	GlobalSecondaryIndexOverride []GlobalIndex
 }
 
-func (r *RestoreTableFromBackup) overrides() *settings {
+// Target returns the new table's name.
+func (r *RestoreTarget) Target() string { return r.TargetTableName }
+
+func (r *RestoreTarget) overrides() *settings {
 	return &settings{
 		BillingMode: r.BillingModeOverride, ProvisionedThroughput: r.ProvisionedThroughputOverride,
 		OnDemandThroughput: r.OnDemandThroughputOverride, SSESpecification: r.SSESpecificationOverride,
@@ -111,7 +121,7 @@ func (r *RestoreTableFromBackup) overrides() *settings {
 }
 
 // Check finds what is wrong whatever the backup.
-func (r *RestoreTableFromBackup) Check() error {
+func (r *RestoreTarget) Check() error {
 	var broken violations
 	r.overrides().constrain(&broken)
 	constrainIndexes(&broken, "localSecondaryIndexOverride", r.LocalSecondaryIndexOverride)
@@ -120,7 +130,7 @@ func (r *RestoreTableFromBackup) Check() error {
 }
 
 // Billing returns the new table's, given the backup's.
-func (r *RestoreTableFromBackup) Billing(old *wire.Billing) (*wire.Billing, error) {
+func (r *RestoreTarget) Billing(old *wire.Billing) (*wire.Billing, error) {
 	s := r.overrides()
 	keepsMode := s.BillingMode == "" || (s.BillingMode == PayPerRequest) == old.GetPayPerRequest()
 	if keepsMode && s.ProvisionedThroughput == nil && s.OnDemandThroughput == nil {

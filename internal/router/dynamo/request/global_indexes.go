@@ -154,7 +154,7 @@ func (r *UpdateTable) indexUpdate(table *wire.Table, billing *wire.Billing) (upd
 }
 
 // GlobalIndexes returns those that the restored table is to have, given its billing. The rule is that of Indexes, but budgets may change.
-func (r *RestoreTableFromBackup) GlobalIndexes(backup *wire.Table, billing *wire.Billing) (indexes []*wire.GlobalIndex, err error) {
+func (r *RestoreTarget) GlobalIndexes(backup *wire.Table, billing *wire.Billing) (indexes []*wire.GlobalIndex, err error) {
 	wanted := r.GlobalSecondaryIndexOverride
 	if wanted == nil {
 		for _, g := range backup.GlobalIndexes {

@@ -150,7 +150,7 @@ func AttributeDefinitions(table *wire.Table) (definitions []AttributeDefinition)
 
 // Indexes returns which of a backup's local indexes the restored table is to have, or nil for all.
 // As in DynamoDB, a restore may leave indexes out but not add or change one: the items might not fit it.
-func (r *RestoreTableFromBackup) Indexes(backup *wire.Table) (*wire.IndexChoice, error) {
+func (r *RestoreTarget) Indexes(backup *wire.Table) (*wire.IndexChoice, error) {
 	if r.LocalSecondaryIndexOverride == nil {
 		return nil, nil
 	}

@@ -1,0 +1,82 @@
+package terminal
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"heatsink/internal/cli/client"
+)
+
+// A second is a time to which tables can be restored, since 1970.
+type second int64
+
+// String gives the form that --at takes.
+func (s second) String() string { return time.Unix(int64(s), 0).UTC().Format(time.RFC3339) }
+
+type window struct{ First, Last second }
+
+// A timeline is all that the store can restore of one table. Several may have had one name.
+type timeline struct {
+	TableName        string
+	TableID          string `json:"TableId"`
+	CreationDateTime float64
+	Tags             map[string]string `json:",omitempty"`
+	Windows          []window
+	Ended, Current   bool
+}
+
+func (t timeline) holds(at second) bool {
+	return slices.ContainsFunc(t.Windows, func(w window) bool { return w.First <= at && at <= w.Last })
+}
+
+// latest returns zero if nothing can be restored yet.
+func (t timeline) latest() second {
+	if len(t.Windows) == 0 {
+		return 0
+	}
+	return t.Windows[len(t.Windows)-1].Last
+}
+
+type timelinePage struct {
+	Timelines []timeline
+	More      bool
+}
+
+func (a *Access) timelinesOf(ctx context.Context, table string) ([]timeline, error) {
+	var page timelinePage
+	err := a.call(ctx, client.Operator+"DescribeTimelines", object{"TableName": table}, &page)
+	return page.Timelines, err
+}
+
+// allTimelines returns them in the order of their names.
+func (a *Access) allTimelines(ctx context.Context) (all []timeline, _ error) {
+	for after := ""; ; after = all[len(all)-1].TableName {
+		var page timelinePage
+		err := a.client.Insist(ctx, client.Operator+"ListTimelines", object{"After": after}, &page)
+		if all = append(all, page.Timelines...); err != nil || !page.More {
+			return all, a.advise(err)
+		}
+	}
+}
+
+func showTimelines(p *page, timelines []timeline) {
+	if len(timelines) == 0 {
+		return
+	}
+	p.line("\nRESTORABLE FROM\tTO\tTABLE ID\tTABLE")
+	for _, t := range timelines {
+		whose := "another cluster's"
+		if t.Current {
+			whose = "the present one"
+		} else if t.Ended {
+			whose = "an earlier one"
+		}
+		for _, w := range t.Windows {
+			p.row(w.First.String(), w.Last.String(), t.TableID, whose)
+		}
+		if len(t.Windows) == 0 {
+			p.row("no time", "", t.TableID, whose)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package request
+
+import (
+	"math"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// maxRecoveryDays is the longest period of point-in-time recovery, and the default, as in DynamoDB.
+const maxRecoveryDays = 35
+
+// UpdateContinuousBackups is the call of that name.
+type UpdateContinuousBackups struct {
+	OnTable
+	PointInTimeRecoverySpecification *struct {
+		PointInTimeRecoveryEnabled *bool
+		RecoveryPeriodInDays       *int64
+	}
+}
+
+// Days returns the period of recovery that is asked for, which is zero to turn it off.
+func (r *UpdateContinuousBackups) Days() (uint32, error) {
+	const path = "pointInTimeRecoverySpecification"
+	var broken violations
+	wanted, days := r.PointInTimeRecoverySpecification, int64(maxRecoveryDays)
+	if wanted == nil {
+		broken.missing(path)
+		return 0, broken.err()
+	}
+	if wanted.PointInTimeRecoveryEnabled == nil {
+		broken.missing(path + ".pointInTimeRecoveryEnabled")
+	}
+	if wanted.RecoveryPeriodInDays != nil {
+		days = *wanted.RecoveryPeriodInDays
+		broken.between(path+".recoveryPeriodInDays", days, 1, maxRecoveryDays)
+	}
+	switch err := broken.err(); {
+	case err != nil:
+		return 0, err
+	case *wanted.PointInTimeRecoveryEnabled:
+		return uint32(days), nil
+	case wanted.RecoveryPeriodInDays != nil:
+		return 0, item.Invalid("Invalid Request: Cannot specify RecoveryPeriodInDays when disabling point-in-time recovery")
+	}
+	return 0, nil
+}
+
+// RestoreTableToPointInTime is the call of that name.
+type RestoreTableToPointInTime struct {
+	SourceTableName, SourceTableArn *string
+	// SourceTableId is Heatsink's own. It chooses among the tables that had one name, as two clusters' may in one store.
+	SourceTableId           string
+	RestoreDateTime         *float64 // seconds since 1970
+	UseLatestRestorableTime bool
+	RestoreTarget
+}
+
+// Table returns the name of the table that is to be copied.
+func (r *RestoreTableToPointInTime) Table() (string, error) {
+	switch {
+	case (r.SourceTableName == nil) == (r.SourceTableArn == nil):
+		return "", item.Invalid("Invalid Request: Exactly one of SourceTableName and SourceTableArn must be specified")
+	case r.SourceTableArn != nil:
+		return OnResource{*r.SourceTableArn}.Table()
+	}
+	return *r.SourceTableName, checkTableName(*r.SourceTableName)
+}
+
+// Point returns the second that is asked for, of a table whose ID is left open.
+func (r *RestoreTableToPointInTime) Point() (*wire.RestorePoint, error) {
+	table, err := r.Table()
+	switch at := r.RestoreDateTime; {
+	case err != nil:
+		return nil, err
+	case (at != nil) == r.UseLatestRestorableTime:
+		return nil, item.Invalid("Invalid Request: Exactly one of RestoreDateTime and UseLatestRestorableTime must be specified")
+	case at == nil:
+		return &wire.RestorePoint{Table: table, Latest: true}, nil
+	default:
+		return &wire.RestorePoint{Table: table, AtS: int64(math.Floor(min(max(*at, 0), lastSecond)))}, nil
+	}
+}
