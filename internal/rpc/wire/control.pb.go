@@ -465,8 +465,9 @@ type Table struct {
 	CreatedBy          string            `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // an access key, whose limits apply
 	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                     // the local ones
 	GlobalIndexes      []*GlobalIndex    `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
-	Preparation        *Preparation      `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // only from DescribeTable and GetRoutes
-	Streams            *Streams          `protobuf:"bytes,152,opt,name=streams,proto3" json:"streams,omitempty"`         // absent unless it has had one. Its creator gives one, with only a view
+	Preparation        *Preparation      `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"`                             // only from DescribeTable and GetRoutes
+	Streams            *Streams          `protobuf:"bytes,152,opt,name=streams,proto3" json:"streams,omitempty"`                                     // absent unless it has had one. Its creator gives one, with only a view
+	RecoveryDays       *uint32           `protobuf:"varint,71,opt,name=recovery_days,json=recoveryDays,proto3,oneof" json:"recovery_days,omitempty"` // how far back it can be restored; zero if that is off, and absent if it has never been on
 	// Filled in by control.
 	Id                   uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
 	Seed                 []byte        `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
@@ -606,6 +607,13 @@ func (x *Table) GetStreams() *Streams {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *Table) GetRecoveryDays() uint32 {
+	if x != nil && x.RecoveryDays != nil {
+		return *x.RecoveryDays
+	}
+	return 0
 }
 
 func (x *Table) GetId() uint64 {
@@ -1509,8 +1517,9 @@ type TableUpdate struct {
 	Preparation     *Preparation  `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // one with no until_ms cancels the last
 	GlobalIndexes   *IndexUpdate  `protobuf:"bytes,250,opt,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
 	Stream          *StreamChange `protobuf:"bytes,152,opt,name=stream,proto3" json:"stream,omitempty"`
-	PreparedTable   uint64        `protobuf:"fixed64,141,opt,name=prepared_table,json=preparedTable,proto3" json:"prepared_table,omitempty"` // the ID of the table whose seed made its hashes
-	By              string        `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                               // an access key, whose limits apply
+	RecoveryDays    *uint32       `protobuf:"varint,71,opt,name=recovery_days,json=recoveryDays,proto3,oneof" json:"recovery_days,omitempty"` // 1 to 35, or zero to turn point-in-time recovery off
+	PreparedTable   uint64        `protobuf:"fixed64,141,opt,name=prepared_table,json=preparedTable,proto3" json:"prepared_table,omitempty"`  // the ID of the table whose seed made its hashes
+	By              string        `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                                // an access key, whose limits apply
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1634,6 +1643,13 @@ func (x *TableUpdate) GetStream() *StreamChange {
 		return x.Stream
 	}
 	return nil
+}
+
+func (x *TableUpdate) GetRecoveryDays() uint32 {
+	if x != nil && x.RecoveryDays != nil {
+		return *x.RecoveryDays
+	}
+	return 0
 }
 
 func (x *TableUpdate) GetPreparedTable() uint64 {
@@ -4707,7 +4723,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xbe\v\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xfa\v\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -4721,7 +4737,8 @@ const file_control_proto_rawDesc = "" +
 	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12;\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12/\n" +
-	"\astreams\x18\x98\x01 \x01(\v2\x14.heatsink.v1.StreamsR\astreams\x12\x0e\n" +
+	"\astreams\x18\x98\x01 \x01(\v2\x14.heatsink.v1.StreamsR\astreams\x12(\n" +
+	"\rrecovery_days\x18G \x01(\rH\x00R\frecoveryDays\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x12\n" +
 	"\x04seed\x18\t \x01(\fR\x04seed\x121\n" +
 	"\x06status\x18\n" +
@@ -4757,7 +4774,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bUPDATING\x10\x02\x12\f\n" +
-	"\bDELETING\x10\x03\"\xf4\x02\n" +
+	"\bDELETING\x10\x03B\x10\n" +
+	"\x0e_recovery_days\"\xf4\x02\n" +
 	"\vGlobalIndex\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.heatsink.v1.IndexR\n" +
@@ -4832,7 +4850,7 @@ const file_control_proto_rawDesc = "" +
 	"\vwrite_units\x18\x03 \x01(\x04R\n" +
 	"writeUnits\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xbc\x06\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xf8\x06\n" +
 	"\vTableUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12@\n" +
@@ -4848,7 +4866,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x01(\v2\x18.heatsink.v1.IndexUpdateR\rglobalIndexes\x122\n" +
-	"\x06stream\x18\x98\x01 \x01(\v2\x19.heatsink.v1.StreamChangeR\x06stream\x12&\n" +
+	"\x06stream\x18\x98\x01 \x01(\v2\x19.heatsink.v1.StreamChangeR\x06stream\x12(\n" +
+	"\rrecovery_days\x18G \x01(\rH\x03R\frecoveryDays\x88\x01\x01\x12&\n" +
 	"\x0eprepared_table\x18\x8d\x01 \x01(\x06R\rpreparedTable\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\x1a:\n" +
 	"\fSetTagsEntry\x12\x10\n" +
@@ -4856,7 +4875,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_ttl_attributeB\x16\n" +
 	"\x14_deletion_protectionB\x14\n" +
-	"\x12_ttl_attribute_was\"\xda\x01\n" +
+	"\x12_ttl_attribute_wasB\x10\n" +
+	"\x0e_recovery_days\"\xda\x01\n" +
 	"\x11ListTablesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1e\n" +
@@ -5471,6 +5491,7 @@ func file_control_proto_init() {
 	file_request_proto_init()
 	file_stream_proto_init()
 	file_traffic_proto_init()
+	file_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

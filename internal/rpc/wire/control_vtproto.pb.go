@@ -129,6 +129,10 @@ func (m *Table) CloneVT() *Table {
 		}
 		r.GlobalIndexes = tmpContainer
 	}
+	if rhs := m.RecoveryDays; rhs != nil {
+		tmpVal := *rhs
+		r.RecoveryDays = &tmpVal
+	}
 	if rhs := m.Seed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -422,6 +426,10 @@ func (m *TableUpdate) CloneVT() *TableUpdate {
 	if rhs := m.TtlAttributeWas; rhs != nil {
 		tmpVal := *rhs
 		r.TtlAttributeWas = &tmpVal
+	}
+	if rhs := m.RecoveryDays; rhs != nil {
+		tmpVal := *rhs
+		r.RecoveryDays = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1571,6 +1579,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if !this.Restore.EqualVT(that.Restore) {
 		return false
 	}
+	if p, q := this.RecoveryDays, that.RecoveryDays; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.CreatedBy != that.CreatedBy {
 		return false
 	}
@@ -2057,6 +2068,9 @@ func (this *TableUpdate) EqualVT(that *TableUpdate) bool {
 		return false
 	}
 	if this.FoundingWas != that.FoundingWas {
+		return false
+	}
+	if p, q := this.RecoveryDays, that.RecoveryDays; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.By != that.By {
@@ -3922,6 +3936,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.RecoveryDays != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecoveryDays))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4864,6 +4885,13 @@ func (m *TableUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.RecoveryDays != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecoveryDays))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.FoundingWas != 0 {
 		i -= 8
@@ -8031,6 +8059,9 @@ func (m *Table) SizeVT() (n int) {
 		l = m.Restore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RecoveryDays != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RecoveryDays))
+	}
 	l = len(m.CreatedBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8397,6 +8428,9 @@ func (m *TableUpdate) SizeVT() (n int) {
 	}
 	if m.FoundingWas != 0 {
 		n += 10
+	}
+	if m.RecoveryDays != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RecoveryDays))
 	}
 	l = len(m.By)
 	if l > 0 {
@@ -10581,6 +10615,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryDays", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoveryDays = &v
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CreatedBy", wireType)
@@ -13060,6 +13114,26 @@ func (m *TableUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FoundingWas = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryDays", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoveryDays = &v
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field By", wireType)
