@@ -22,7 +22,7 @@ var mayImport = map[string][]string{
 	"data":     {},
 	"rpc":      {"sys", "data", "fairness/queue"},
 	"fairness": {"data", "rpc/wire", "rpc/liveness"},
-	"backup":   {"sys", "data", "rpc/wire"},
+	"backup":   {"sys", "data", "rpc/wire", "rpc/latecopy"},
 	"control":  {"sys", "data", "rpc", "fairness", "backup"},
 	"node":     {"sys", "data", "rpc", "fairness", "backup", "control/client"},
 	"router":   {"sys", "data", "rpc", "fairness", "control/client"},

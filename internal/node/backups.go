@@ -62,6 +62,8 @@ func (h backupHost) Snapshot(ctx context.Context, table uint64, hashes keyspace.
 	}
 }
 
+func (backupHost) ForgetIDs(into *wire.Dedup, ids []byte) { partition.ForgetIDs(into, ids) }
+
 func (h backupHost) Load(ctx context.Context, table uint64, load *wire.LoadCommand) error {
 	w, result := h.node.workerOf(table), make(chan error, 1)
 	w.inbox.post(func(now time.Duration) { w.shard.LoadItems(now, table, load, func(err error) { result <- err }) })

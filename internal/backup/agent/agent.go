@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"heatsink/internal/backup/archive"
+	"heatsink/internal/backup/fold"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
@@ -28,12 +29,14 @@ const (
 	itemOverhead = 128
 )
 
-// A Node holds partitions. Both methods fail unless it leads the one that holds the first hash.
+// A Node holds partitions. Snapshot and Load fail unless it leads the one that holds the first hash.
 type Node interface {
 	// Snapshot freezes the table's items from the first hash on, as they were at the cut. If that is nil, they are no older than the call.
 	Snapshot(ctx context.Context, table uint64, hashes keyspace.Range, cut *wire.Cut) (Snapshot, error)
 	// Load returns once the items are committed.
 	Load(ctx context.Context, table uint64, load *wire.LoadCommand) error
+	// ForgetIDs is a fold.Host's Forget.
+	ForgetIDs(into *wire.Dedup, ids []byte)
 }
 
 // A Snapshot is the items of some hashes at one moment.
@@ -153,11 +156,21 @@ func (a *Agent) Load(ctx context.Context, req *wire.LoadRequest) (*wire.LoadResu
 	if err != nil {
 		return nil, err
 	}
-	result, segment := new(wire.LoadResult), req.Segment
-	err = a.read(ctx, from, req, segment.GetFiles(), func(hashes keyspace.Range, items item.Packed) error {
+	if req.Fold != nil {
+		return a.loadFolded(ctx, from, req)
+	}
+	items, err := a.loadSegment(ctx, from, req, req.Segment, func(files fold.Chunks) fold.Chunks { return files })
+	return &wire.LoadResult{Items: items}, err
+}
+
+// loadSegment loads what a filter makes of the segment's items, and returns how many of those there were.
+func (a *Agent) loadSegment(ctx context.Context, from *archive.Archive, req *wire.LoadRequest, segment *wire.BackupSegment, filter func(fold.Chunks) fold.Chunks) (count int64, _ error) {
+	hashes := keyspace.Range{First: segment.GetFirst(), Last: segment.GetLast()}
+	files := func(list []*wire.BackupFile) fold.Chunks { return read(ctx, from, req.Backup, list, hashes) }
+	err := a.loadAll(ctx, filter(counting(files(segment.GetFiles()), hashes, &count)), hashes, func(hashes keyspace.Range, items item.Packed) error {
 		bytes := 0
 		for e, rest, ok := items.Cut(); ok; e, rest, ok = rest.Cut() {
-			bytes, result.Items = bytes+e.Item.Size(), result.Items+1
+			bytes += e.Item.Size()
 		}
 		if err := a.node.Load(ctx, req.Table, &wire.LoadCommand{First: hashes.First, Last: hashes.Last, Items: items}); err != nil {
 			return err
@@ -166,33 +179,56 @@ func (a *Agent) Load(ctx context.Context, req *wire.LoadRequest) (*wire.LoadResu
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	if segment.GetDedup() == nil { // there are no records, or release 0.4 doesn't want them. But a damaged backup must not pass for whole
-		return result, a.read(ctx, from, req, segment.GetRecordFiles(), func(keyspace.Range, item.Packed) error { return nil })
+		return count, a.loadAll(ctx, files(segment.GetRecordFiles()), hashes, func(keyspace.Range, item.Packed) error { return nil })
 	}
 	loadRecords := func(hashes keyspace.Range, records item.Packed) error {
 		return a.node.Load(ctx, req.Table, &wire.LoadCommand{First: hashes.First, Last: hashes.Last, Records: records, Dedup: segment.Dedup})
 	}
-	if err := a.read(ctx, from, req, segment.RecordFiles, loadRecords); err != nil {
-		return nil, err
+	if err := a.loadAll(ctx, files(segment.RecordFiles), hashes, loadRecords); err != nil {
+		return 0, err
 	}
 	// The dates of forgotten IDs are for every hash, even where there is no record.
-	return result, loadRecords(keyspace.Range{First: segment.First, Last: segment.Last}, nil)
+	return count, loadRecords(hashes, nil)
 }
 
-// read passes on what the files hold for the segment's hashes. It does so one stride at a time and waits, so it never gets ahead of a majority's disks.
-func (a *Agent) read(ctx context.Context, from *archive.Archive, req *wire.LoadRequest, files []*wire.BackupFile, load func(keyspace.Range, item.Packed) error) error {
-	hashes := keyspace.Range{First: req.Segment.GetFirst(), Last: req.Segment.GetLast()}
-	for _, file := range files {
-		if file.Last < hashes.First || file.First > hashes.Last {
-			continue
+// read yields the files that may have some of the hashes.
+func read(ctx context.Context, from *archive.Archive, backup string, files []*wire.BackupFile, hashes keyspace.Range) fold.Chunks {
+	return func(yield func(item.Packed, error) bool) {
+		for _, file := range files {
+			if file.Last < hashes.First || file.First > hashes.Last {
+				continue
+			}
+			if entries, err := from.Items(ctx, backup, file); !yield(entries, err) || err != nil {
+				return
+			}
 		}
-		entries, err := from.Items(ctx, req.Backup, file)
+	}
+}
+
+// counting counts the entries of some hashes as they go by.
+func counting(chunks fold.Chunks, hashes keyspace.Range, count *int64) fold.Chunks {
+	return func(yield func(item.Packed, error) bool) {
+		chunks(func(entries item.Packed, err error) bool {
+			for e, rest, ok := entries.Cut(); ok; e, rest, ok = rest.Cut() {
+				if hashes.Contains(e.Hash) {
+					*count++
+				}
+			}
+			return yield(entries, err)
+		})
+	}
+}
+
+// loadAll passes on the entries of some hashes. It does so one stride at a time and waits, so it never gets ahead of a majority's disks.
+func (a *Agent) loadAll(ctx context.Context, chunks fold.Chunks, hashes keyspace.Range, load func(keyspace.Range, item.Packed) error) error {
+	for entries, err := range chunks {
+		if err == nil {
+			err = a.inStrides(ctx, entries, hashes, load)
+		}
 		if err != nil {
-			return err
-		}
-		if err := a.inStrides(ctx, entries, hashes, load); err != nil {
 			return err
 		}
 	}

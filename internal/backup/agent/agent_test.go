@@ -23,6 +23,7 @@ func (n *fakeNode) Snapshot(context.Context, uint64, keyspace.Range, *wire.Cut) 
 func (n *fakeNode) Hashes() keyspace.Range { return keyspace.All }
 func (n *fakeNode) Close()                 {}
 
+func (n *fakeNode) ForgetIDs(*wire.Dedup, []byte)            {}
 func (n *fakeNode) Dedup() *wire.Dedup                       { return nil }
 func (n *fakeNode) EachRecord(uint64, func(item.Entry) bool) {}
 

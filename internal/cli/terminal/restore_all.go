@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -28,51 +30,145 @@ const (
 	restorePatience = 10 * time.Minute
 )
 
-// RestoreAll restores the tables of a backup set. It keeps no state: each table says which backup it was restored from,
+// RestoreAll restores the tables of a backup set, or all tables to one second. It keeps no state: each table says what it was restored from,
 // and control gives it its settings, so a table that has been begun needs nothing more from this command.
 type RestoreAll struct {
-	Set    string `arg:"" help:"The set's ID, which \"heatsink backup-sets\" shows."`
-	Access `embed:""`
+	Set         string            `arg:"" optional:"" help:"A backup set's ID, which \"heatsink backup-sets\" shows."`
+	At          string            `help:"Instead of a set: a time with its zone, such as 2030-05-01T14:01:30Z, or \"latest\"." placeholder:"TIME"`
+	Tables      []string          `help:"Only the tables that match one of these, in which * matches anything." placeholder:"PATTERN"`
+	Tag         map[string]string `help:"With --at: only the tables that have this tag. It may be repeated, for tables that have all." placeholder:"KEY=VALUE" mapsep:"none"`
+	FromCluster string            `help:"With --at: whose tables, if clusters share the store. \"heatsink backups TABLE\" shows their IDs." placeholder:"ID"`
+	Suffix      string            `help:"Add this to each table's name, to restore it beside the one that is in use. Write --suffix=-old for one that begins with a dash." placeholder:"TEXT"`
+	DryRun      bool              `help:"Only list the tables that would be restored."`
+	Access      `embed:""`
 
 	starting *semaphore.Weighted
 }
 
-var errTaken = errors.New("a table of this name exists, and was not restored from this set by this command. It has been left as it is")
+// A restorePlan is what the command is to do.
+type restorePlan struct {
+	source  string // as in "restored from set ID"
+	again   string // the command that goes on with it
+	answer  object // for --json
+	tables  []tableRestore
+	missing map[string]error // the tables that should be among them
+}
+
+// A tableRestore is the call that restores one table.
+type tableRestore struct {
+	name, call string
+	in         object
+	// madeIt reports whether a table is that call's work.
+	madeIt func(restoreSummary) bool
+}
+
+var errTaken = errors.New("a table of this name exists, and is not this command's work. It has been left as it is")
+
+// Validate is called by kong.
+func (c *RestoreAll) Validate() error {
+	switch {
+	case (c.Set == "") == (c.At == ""):
+		return errors.New("give either a backup set's ID or --at")
+	case c.At == "" && (len(c.Tag) > 0 || c.FromCluster != ""):
+		return errors.New("--tag and --from-cluster need --at")
+	}
+	for _, pattern := range c.Tables {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return fmt.Errorf("--tables %s: %w", pattern, err)
+		}
+	}
+	return nil
+}
+
+func (c *RestoreAll) wants(table string) bool {
+	return len(c.Tables) == 0 || (&wire.AccessKey{Tables: c.Tables}).Covers(table)
+}
+
+func (c *RestoreAll) planSet(ctx context.Context) (*restorePlan, error) {
+	set, err := c.describeSet(ctx, c.Set)
+	if err != nil {
+		return nil, c.advise(err)
+	}
+	if !set.restorable() {
+		return nil, fmt.Errorf("it can't be restored, since %s", set.whyUnusable())
+	}
+	plan := &restorePlan{source: "from set " + set.ID, again: "The same command", answer: object{"SetId": set.ID}, missing: map[string]error{}}
+	for _, table := range set.missed {
+		if c.wants(table) {
+			plan.missing[table] = errors.New("it could not be backed up when this set was made, or its backup has been deleted. Restore it from another")
+		}
+	}
+	for _, member := range set.saved {
+		if name := member.TableName + c.Suffix; c.wants(member.TableName) {
+			plan.tables = append(plan.tables, tableRestore{
+				name: name, call: "RestoreTableWithSettings", in: object{"BackupArn": member.BackupArn, "TargetTableName": name},
+				madeIt: func(r restoreSummary) bool { return r.SourceBackupArn == member.BackupArn },
+			})
+		}
+	}
+	if len(c.Tables) > 0 && len(plan.tables)+len(plan.missing) == 0 {
+		return nil, errors.New("none of the set's tables matches --tables")
+	}
+	return plan, nil
+}
 
 // Run runs the command.
 func (c *RestoreAll) Run(ctx context.Context) error {
 	if _, err := c.listSets(ctx); err != nil {
 		return err
 	}
-	set, err := c.describeSet(ctx, c.Set)
+	makePlan := c.planSet
+	if c.At != "" {
+		makePlan = c.planTime
+	}
+	plan, err := makePlan(ctx)
 	if err != nil {
-		return c.advise(err)
+		return err
 	}
-	if !set.restorable() {
-		return fmt.Errorf("it can't be restored, since %s", set.whyUnusable())
+	tally := &restoreTally{all: len(plan.tables), progress: rate.Sometimes{Interval: progressEvery}}
+	for _, table := range slices.Sorted(maps.Keys(plan.missing)) {
+		tally.end(table, plan.missing[table])
 	}
-	tally := &restoreTally{all: len(set.saved), progress: rate.Sometimes{Interval: progressEvery}}
-	for _, table := range set.missed {
-		tally.end(table, errors.New("it could not be backed up when this set was made, or its backup has been deleted. Restore it from another"))
+	if c.DryRun {
+		return c.showPlan(plan, tally.failed)
 	}
 	c.starting = semaphore.NewWeighted(startsAtOnce)
 	var restores errgroup.Group
 	restores.SetLimit(restoresAtOnce)
-	for _, member := range set.saved {
+	for _, table := range plan.tables {
 		restores.Go(func() error {
-			if err := c.restore(ctx, member, tally); ctx.Err() == nil {
-				tally.end(member.TableName, c.advise(err))
+			if err := c.restore(ctx, table, tally); ctx.Err() == nil {
+				tally.end(table.name, c.advise(err))
 			}
 			return ctx.Err()
 		})
 	}
 	if restores.Wait() != nil {
-		return fmt.Errorf("interrupted after %d of %d tables. The same command goes on with the others", tally.done, tally.all)
+		return fmt.Errorf("interrupted after %d of %d tables. %s goes on with the others", tally.done, tally.all, plan.again)
 	}
 	if slices.Sort(tally.failed); len(tally.failed) > 0 {
-		return fmt.Errorf("%d tables have been restored, and these have not: %s.\nThe reasons are above. The same command tries them again", tally.done, someOf(tally.failed))
+		return fmt.Errorf("%d tables have been restored, and these have not: %s.\nThe reasons are above. %s tries them again", tally.done, someOf(tally.failed), plan.again)
 	}
-	return c.say(object{"SetId": set.ID, "Tables": tally.done}, "Restored %d tables from set %s.", tally.done, set.ID)
+	plan.answer["Tables"] = tally.done
+	return c.say(plan.answer, "Restored %d tables %s.", tally.done, plan.source)
+}
+
+func (c *RestoreAll) showPlan(plan *restorePlan, missing []string) error {
+	names := []string{}
+	for _, table := range plan.tables {
+		names = append(names, table.name)
+	}
+	plan.answer["TableNames"] = names
+	err := c.show(plan.answer, func(p *page) {
+		for _, name := range names {
+			p.row(name)
+		}
+		p.line("These %d tables would be restored %s.", len(names), plan.source)
+	})
+	if err == nil && len(missing) > 0 {
+		err = fmt.Errorf("these could not be restored: %s.\nThe reasons are above", someOf(missing))
+	}
+	return err
 }
 
 type restoredTable struct {
@@ -84,28 +180,28 @@ type restoredTable struct {
 type indexStatus struct{ IndexStatus string }
 
 // restore starts to restore a table unless that has been done, and waits until it and its indexes can be used.
-func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *restoreTally) error {
+func (c *RestoreAll) restore(ctx context.Context, wanted tableRestore, tally *restoreTally) error {
 	seen, wellAt := false, time.Now()
 	for pause := setPoll; ; pause = min(pause*3/2, progressEvery) {
 		var found struct{ Table restoredTable }
-		err := c.client.Insist(ctx, client.Dynamo+"DescribeTable", object{"TableName": member.TableName}, &found)
+		err := c.client.Insist(ctx, client.Dynamo+"DescribeTable", object{"TableName": wanted.name}, &found)
 		table, restore, absent := found.Table, found.Table.RestoreSummary, client.IsType(err, "ResourceNotFoundException")
 		switch {
 		case absent && seen:
 			return errors.New("it was deleted while it was being restored")
 		case absent:
-			err = c.start(ctx, member, tally)
+			err = c.start(ctx, wanted, tally)
 			if seen = err == nil; client.IsType(err, "TableAlreadyExistsException") {
 				restore.Problem, err = err.Error(), nil // the next look tells whose the table is
 			}
 		case err != nil:
 		case table.TableStatus == "DELETING":
 			restore.Problem = "a table of this name is being deleted"
-		case restore.SourceBackupArn != member.BackupArn || !restore.WithSettings:
+		case !wanted.madeIt(restore) || !restore.WithSettings:
 			return errTaken
 		case table.TableStatus != "CREATING" && !slices.Contains(table.GlobalSecondaryIndexes, indexStatus{"CREATING"}):
 			if restore.Problem != "" { // it refuses writes for now
-				fmt.Fprintf(os.Stderr, "%s: %s\n", harmless(member.TableName), harmless(restore.Problem))
+				fmt.Fprintf(os.Stderr, "%s: %s\n", harmless(wanted.name), harmless(restore.Problem))
 			}
 			return nil
 		default:
@@ -121,7 +217,7 @@ func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *resto
 		case time.Since(wellAt) < progressEvery: // every restore waits a moment for its partitions
 			restore.Problem = ""
 		}
-		tally.note(member.TableName, restore.Problem)
+		tally.note(wanted.name, restore.Problem)
 		if err := sleep(ctx, pause); err != nil {
 			return err
 		}
@@ -129,17 +225,17 @@ func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *resto
 }
 
 // start waits for as long as other restores take up the access key's share. A limit that no wait will lift ends it at once.
-func (c *RestoreAll) start(ctx context.Context, member setMember, tally *restoreTally) error {
+func (c *RestoreAll) start(ctx context.Context, wanted tableRestore, tally *restoreTally) error {
 	if err := c.starting.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.starting.Release(1)
 	for pause := setPoll; ; pause = min(pause*3/2, progressEvery) {
-		err := c.client.Insist(ctx, client.Operator+"RestoreTableWithSettings", object{"BackupArn": member.BackupArn, "TargetTableName": member.TableName}, nil)
+		err := c.client.Insist(ctx, client.Operator+wanted.call, wanted.in, nil)
 		if !client.IsType(err, "LimitExceededException") || !strings.Contains(err.Error(), wire.AdviceToWait) || sleep(ctx, pause) != nil {
 			return err
 		}
-		tally.note(member.TableName, "")
+		tally.note(wanted.name, "")
 	}
 }
 

@@ -23,7 +23,9 @@ type timeline struct {
 	CreationDateTime float64
 	Tags             map[string]string `json:",omitempty"`
 	Windows          []window
-	Ended, Current   bool
+	Ended            bool // the table was deleted, or its recovery was turned off
+	Cluster          string
+	Own              bool // that is the cluster which was asked
 }
 
 func (t timeline) holds(at second) bool {
@@ -64,19 +66,20 @@ func showTimelines(p *page, timelines []timeline) {
 	if len(timelines) == 0 {
 		return
 	}
-	p.line("\nRESTORABLE FROM\tTO\tTABLE ID\tTABLE")
+	p.line("\nRESTORABLE FROM\tTO\tCLUSTER\tTABLE ID\tRECOVERY")
 	for _, t := range timelines {
-		whose := "another cluster's"
-		if t.Current {
-			whose = "the present one"
-		} else if t.Ended {
-			whose = "an earlier one"
+		cluster, state := t.Cluster, "on"
+		if t.Own {
+			cluster += " (this one)"
+		}
+		if t.Ended {
+			state = "turned off, or the table was deleted"
 		}
 		for _, w := range t.Windows {
-			p.row(w.First.String(), w.Last.String(), t.TableID, whose)
+			p.row(w.First.String(), w.Last.String(), cluster, t.TableID, state)
 		}
 		if len(t.Windows) == 0 {
-			p.row("no time", "", t.TableID, whose)
+			p.row("no time", "", cluster, t.TableID, state)
 		}
 	}
 }

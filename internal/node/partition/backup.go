@@ -139,6 +139,7 @@ func applyLoad(w store.Writer, st *wire.PartitionState, cmd *wire.LoadCommand) b
 	if cmd.Dedup != nil {
 		loadRecords(w, st, cmd)
 	}
+	loadIDs(w, st, cmd.Ids)
 	// An earlier try may have brought the same items, and applying reads nothing. So the counts are
 	// estimates until a census, which must start after the last load and take no step from before it.
 	st.Fence++

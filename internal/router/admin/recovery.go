@@ -2,11 +2,11 @@ package admin
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
@@ -49,9 +49,9 @@ func (r recoveryCalls) update(ctx context.Context, scope dynamo.Scope, in *reque
 func (r recoveryCalls) describe(ctx context.Context, scope dynamo.Scope, _ *request.OnTable) (any, error) {
 	table, err := r.Control().DescribeTable(ctx, &wire.TableName{Name: scope.Table})
 	var windows []*wire.Timeline_Window
-	if recoveryDays(table) > 0 {
+	if table.GetRecoveryDays() > 0 {
 		var list *wire.TimelineList
-		list, err = r.Control().ListTimelines(ctx, &wire.TimelinesRequest{Table: scope.Table})
+		list, err = r.Control().ListTimelines(ctx, &wire.TimelinesRequest{Table: scope.Table, OnlyOwn: true})
 		for _, t := range list.GetTimelines() {
 			if t.TableId == table.Id {
 				windows = t.Windows
@@ -64,7 +64,7 @@ func (r recoveryCalls) describe(ctx context.Context, scope dynamo.Scope, _ *requ
 // continuousBackups says that recovery is on before any time can be restored, since tools that turn it on wait for that.
 func continuousBackups(table *wire.Table, windows []*wire.Timeline_Window) object {
 	recovery := object{"PointInTimeRecoveryStatus": "DISABLED"}
-	if days := recoveryDays(table); days > 0 {
+	if days := table.GetRecoveryDays(); days > 0 {
 		recovery = object{"PointInTimeRecoveryStatus": "ENABLED", "RecoveryPeriodInDays": days}
 	}
 	if n := len(windows); n > 0 {
@@ -89,7 +89,7 @@ func (r recoveryCalls) startRestore(ctx context.Context, scope dynamo.Scope, in 
 	if err := checkTarget(scope, &in.RestoreTarget); err != nil {
 		return nil, err
 	}
-	switch past, err := r.find(ctx, point, in.SourceTableId); status.Code(err) {
+	switch past, err := r.Control().FindRestorePoint(ctx, point); status.Code(err) {
 	case codes.OK:
 		if err := fitTarget(restore, &in.RestoreTarget, past.Table); err != nil {
 			return nil, err
@@ -101,22 +101,6 @@ func (r recoveryCalls) startRestore(ctx context.Context, scope dynamo.Scope, in 
 		return nil, aboutRestorePoint.explain(err)
 	}
 	return sendRestore(ctx, r, scope, &in.RestoreTarget, restore, aboutRestorePoint)
-}
-
-// find takes a table's ID as clients see it, which may be empty.
-func (r recoveryCalls) find(ctx context.Context, point *wire.RestorePoint, id string) (*wire.Backup, error) {
-	if id != "" {
-		list, err := r.Control().ListTimelines(ctx, &wire.TimelinesRequest{Table: point.Table})
-		if err != nil {
-			return nil, err
-		}
-		i := slices.IndexFunc(list.Timelines, func(t *wire.Timeline) bool { return request.TableID(t.TableId) == id })
-		if i < 0 {
-			return nil, status.Errorf(codes.NotFound, "the store has nothing of a table %s with that SourceTableId", point.Table)
-		}
-		point.TableId = list.Timelines[i].TableId
-	}
-	return r.Control().FindRestorePoint(ctx, point)
 }
 
 func (r recoveryCalls) describeTimelines(ctx context.Context, scope dynamo.Scope, _ *request.OnTable) (any, error) {
@@ -140,7 +124,7 @@ func (r recoveryCalls) timelines(ctx context.Context, wanted *wire.TimelinesRequ
 		}
 		timelines = append(timelines, object{
 			"TableName": t.Table, "TableId": request.TableID(t.TableId), "CreationDateTime": epochSeconds(t.CreatedMs),
-			"Tags": t.Tags, "Windows": windows, "Ended": t.Ended, "Current": t.Current,
+			"Tags": t.Tags, "Windows": windows, "Ended": t.Ended, "Cluster": keyspace.Format(t.Line), "Own": t.Own,
 		})
 	}
 	return object{"Timelines": timelines, "More": list.GetMore()}, err

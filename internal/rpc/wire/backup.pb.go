@@ -113,6 +113,7 @@ type LoadRequest struct {
 	Backup        string                 `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	Table         uint64                 `protobuf:"fixed64,3,opt,name=table,proto3" json:"table,omitempty"`
 	Segment       *BackupSegment         `protobuf:"bytes,4,opt,name=segment,proto3" json:"segment,omitempty"` // narrowed to one partition; its files may hold more
+	Fold          *Fold                  `protobuf:"bytes,80,opt,name=fold,proto3" json:"fold,omitempty"`      // if the backup is a base, and the table is restored to a time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,16 +176,86 @@ func (x *LoadRequest) GetSegment() *BackupSegment {
 	return nil
 }
 
+func (x *LoadRequest) GetFold() *Fold {
+	if x != nil {
+		return x.Fold
+	}
+	return nil
+}
+
+// A Fold is the changes that are to be made to a base's items as they are loaded.
+type Fold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AtS   int64                  `protobuf:"varint,1,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"` // those that were committed up to this second
+	// Every section has to be read for each call, so one takes all of a partition's segments. These follow the request's own.
+	LaterSegments []*BackupSegment  `protobuf:"bytes,2,rep,name=later_segments,json=laterSegments,proto3" json:"later_segments,omitempty"`
+	Sections      []*ShippedSection `protobuf:"bytes,3,rep,name=sections,proto3" json:"sections,omitempty"` // all that may have changes to those segments' hashes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fold) Reset() {
+	*x = Fold{}
+	mi := &file_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fold) ProtoMessage() {}
+
+func (x *Fold) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fold.ProtoReflect.Descriptor instead.
+func (*Fold) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fold) GetAtS() int64 {
+	if x != nil {
+		return x.AtS
+	}
+	return 0
+}
+
+func (x *Fold) GetLaterSegments() []*BackupSegment {
+	if x != nil {
+		return x.LaterSegments
+	}
+	return nil
+}
+
+func (x *Fold) GetSections() []*ShippedSection {
+	if x != nil {
+		return x.Sections
+	}
+	return nil
+}
+
 type LoadResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         int64                  `protobuf:"varint,1,opt,name=items,proto3" json:"items,omitempty"`
+	Items         int64                  `protobuf:"varint,1,opt,name=items,proto3" json:"items,omitempty"`                                       // of the backup's, whether or not a fold has changed them
+	LaterSegments uint32                 `protobuf:"varint,80,opt,name=later_segments,json=laterSegments,proto3" json:"later_segments,omitempty"` // how many of a fold's have been loaded too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadResult) Reset() {
 	*x = LoadResult{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +267,7 @@ func (x *LoadResult) String() string {
 func (*LoadResult) ProtoMessage() {}
 
 func (x *LoadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,12 +280,19 @@ func (x *LoadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResult.ProtoReflect.Descriptor instead.
 func (*LoadResult) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LoadResult) GetItems() int64 {
 	if x != nil {
 		return x.Items
+	}
+	return 0
+}
+
+func (x *LoadResult) GetLaterSegments() uint32 {
+	if x != nil {
+		return x.LaterSegments
 	}
 	return 0
 }
@@ -229,7 +307,7 @@ type BackupManifest struct {
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +319,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +332,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupManifest) GetSegments() []*BackupSegment {
@@ -284,7 +362,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +374,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +387,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupSegment) GetFirst() uint64 {
@@ -388,7 +466,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +478,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +491,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupFile) GetName() string {
@@ -455,22 +533,28 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\x0fpartition.proto\"\x9e\x01\n" +
+	"\fbackup.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\x0fpartition.proto\x1a\x0eshipping.proto\"\x9e\x01\n" +
 	"\rExportRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x06R\x04last\x12#\n" +
-	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutR\x03cut\"\x83\x01\n" +
+	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutR\x03cut\"\xaa\x01\n" +
 	"\vLoadRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\x06R\x05table\x124\n" +
-	"\asegment\x18\x04 \x01(\v2\x1a.heatsink.v1.BackupSegmentR\asegment\"\"\n" +
+	"\asegment\x18\x04 \x01(\v2\x1a.heatsink.v1.BackupSegmentR\asegment\x12%\n" +
+	"\x04fold\x18P \x01(\v2\x11.heatsink.v1.FoldR\x04fold\"\x95\x01\n" +
+	"\x04Fold\x12\x11\n" +
+	"\x04at_s\x18\x01 \x01(\x03R\x03atS\x12A\n" +
+	"\x0elater_segments\x18\x02 \x03(\v2\x1a.heatsink.v1.BackupSegmentR\rlaterSegments\x127\n" +
+	"\bsections\x18\x03 \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\"I\n" +
 	"\n" +
 	"LoadResult\x12\x14\n" +
-	"\x05items\x18\x01 \x01(\x03R\x05items\"H\n" +
+	"\x05items\x18\x01 \x01(\x03R\x05items\x12%\n" +
+	"\x0elater_segments\x18P \x01(\rR\rlaterSegments\"H\n" +
 	"\x0eBackupManifest\x126\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1a.heatsink.v1.BackupSegmentR\bsegments\"\xb2\x02\n" +
 	"\rBackupSegment\x12\x14\n" +
@@ -506,33 +590,38 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_backup_proto_goTypes = []any{
 	(*ExportRequest)(nil),  // 0: heatsink.v1.ExportRequest
 	(*LoadRequest)(nil),    // 1: heatsink.v1.LoadRequest
-	(*LoadResult)(nil),     // 2: heatsink.v1.LoadResult
-	(*BackupManifest)(nil), // 3: heatsink.v1.BackupManifest
-	(*BackupSegment)(nil),  // 4: heatsink.v1.BackupSegment
-	(*BackupFile)(nil),     // 5: heatsink.v1.BackupFile
-	(*Cut)(nil),            // 6: heatsink.v1.Cut
-	(*Dedup)(nil),          // 7: heatsink.v1.Dedup
+	(*Fold)(nil),           // 2: heatsink.v1.Fold
+	(*LoadResult)(nil),     // 3: heatsink.v1.LoadResult
+	(*BackupManifest)(nil), // 4: heatsink.v1.BackupManifest
+	(*BackupSegment)(nil),  // 5: heatsink.v1.BackupSegment
+	(*BackupFile)(nil),     // 6: heatsink.v1.BackupFile
+	(*Cut)(nil),            // 7: heatsink.v1.Cut
+	(*ShippedSection)(nil), // 8: heatsink.v1.ShippedSection
+	(*Dedup)(nil),          // 9: heatsink.v1.Dedup
 }
 var file_backup_proto_depIdxs = []int32{
-	6, // 0: heatsink.v1.ExportRequest.cut:type_name -> heatsink.v1.Cut
-	4, // 1: heatsink.v1.LoadRequest.segment:type_name -> heatsink.v1.BackupSegment
-	4, // 2: heatsink.v1.BackupManifest.segments:type_name -> heatsink.v1.BackupSegment
-	5, // 3: heatsink.v1.BackupSegment.files:type_name -> heatsink.v1.BackupFile
-	5, // 4: heatsink.v1.BackupSegment.record_files:type_name -> heatsink.v1.BackupFile
-	7, // 5: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
-	0, // 6: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
-	1, // 7: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
-	4, // 8: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
-	2, // 9: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: heatsink.v1.ExportRequest.cut:type_name -> heatsink.v1.Cut
+	5,  // 1: heatsink.v1.LoadRequest.segment:type_name -> heatsink.v1.BackupSegment
+	2,  // 2: heatsink.v1.LoadRequest.fold:type_name -> heatsink.v1.Fold
+	5,  // 3: heatsink.v1.Fold.later_segments:type_name -> heatsink.v1.BackupSegment
+	8,  // 4: heatsink.v1.Fold.sections:type_name -> heatsink.v1.ShippedSection
+	5,  // 5: heatsink.v1.BackupManifest.segments:type_name -> heatsink.v1.BackupSegment
+	6,  // 6: heatsink.v1.BackupSegment.files:type_name -> heatsink.v1.BackupFile
+	6,  // 7: heatsink.v1.BackupSegment.record_files:type_name -> heatsink.v1.BackupFile
+	9,  // 8: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
+	0,  // 9: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
+	1,  // 10: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
+	5,  // 11: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
+	3,  // 12: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -542,13 +631,14 @@ func file_backup_proto_init() {
 	}
 	file_cut_proto_init()
 	file_partition_proto_init()
+	file_shipping_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3023,11 +3023,16 @@ func (x *BackupList) GetMore() bool {
 
 // A RestorePoint is a second in the past of a table.
 type RestorePoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	TableId       uint64                 `protobuf:"fixed64,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"` // zero for whichever had the name then
-	AtS           int64                  `protobuf:"varint,3,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"`              // since 1970
-	Latest        bool                   `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`                   // instead of that
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Table  string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Line   uint64                 `protobuf:"fixed64,2,opt,name=line,proto3" json:"line,omitempty"`         // of the cluster that had it, as in ShippingManifest; zero leaves that open
+	AtS    int64                  `protobuf:"varint,3,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"` // since 1970
+	Latest bool                   `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`      // instead of that
+	// Filled in by control.
+	TableId uint64 `protobuf:"fixed64,5,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The changes since the base are in the links from the first of these back to the second, which is left out.
+	LastLink      *StoredPart `protobuf:"bytes,6,opt,name=last_link,json=lastLink,proto3" json:"last_link,omitempty"`
+	BaseLink      *StoredPart `protobuf:"bytes,7,opt,name=base_link,json=baseLink,proto3" json:"base_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3069,9 +3074,9 @@ func (x *RestorePoint) GetTable() string {
 	return ""
 }
 
-func (x *RestorePoint) GetTableId() uint64 {
+func (x *RestorePoint) GetLine() uint64 {
 	if x != nil {
-		return x.TableId
+		return x.Line
 	}
 	return 0
 }
@@ -3090,6 +3095,27 @@ func (x *RestorePoint) GetLatest() bool {
 	return false
 }
 
+func (x *RestorePoint) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *RestorePoint) GetLastLink() *StoredPart {
+	if x != nil {
+		return x.LastLink
+	}
+	return nil
+}
+
+func (x *RestorePoint) GetBaseLink() *StoredPart {
+	if x != nil {
+		return x.BaseLink
+	}
+	return nil
+}
+
 // A Timeline is all that the store can restore of one table.
 type Timeline struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3099,7 +3125,8 @@ type Timeline struct {
 	CreatedMs     int64                  `protobuf:"varint,4,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	Tags          map[string]string      `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the latest
 	Ended         bool                   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`                                                                        // the table was deleted, or its recovery was turned off
-	Current       bool                   `protobuf:"varint,7,opt,name=current,proto3" json:"current,omitempty"`                                                                    // it is the table that has the name in this cluster
+	Line          uint64                 `protobuf:"fixed64,7,opt,name=line,proto3" json:"line,omitempty"`                                                                         // of the cluster that had it
+	Own           bool                   `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`                                                                            // which is this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3176,17 +3203,25 @@ func (x *Timeline) GetEnded() bool {
 	return false
 }
 
-func (x *Timeline) GetCurrent() bool {
+func (x *Timeline) GetLine() uint64 {
 	if x != nil {
-		return x.Current
+		return x.Line
+	}
+	return 0
+}
+
+func (x *Timeline) GetOwn() bool {
+	if x != nil {
+		return x.Own
 	}
 	return false
 }
 
 type TimelinesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"` // empty for all
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"` // a name
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`                     // empty for all
+	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`                     // a name
+	OnlyOwn       bool                   `protobuf:"varint,3,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"` // which can be told without the store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3233,6 +3268,13 @@ func (x *TimelinesRequest) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *TimelinesRequest) GetOnlyOwn() bool {
+	if x != nil {
+		return x.OnlyOwn
+	}
+	return false
 }
 
 type TimelineList struct {
@@ -4711,7 +4753,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\x1a\fstream.proto\x1a\rtraffic.proto\"\xc4\x01\n" +
+	"node.proto\x1a\rrequest.proto\x1a\x0eshipping.proto\x1a\fstream.proto\x1a\rtraffic.proto\"\xc4\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tshared_id\x18\b \x01(\fR\bsharedId\x12\x1a\n" +
@@ -5001,12 +5043,15 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"BackupList\x12-\n" +
 	"\abackups\x18\x01 \x03(\v2\x13.heatsink.v1.BackupR\abackups\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"j\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xea\x01\n" +
 	"\fRestorePoint\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
-	"\btable_id\x18\x02 \x01(\x06R\atableId\x12\x11\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04line\x18\x02 \x01(\x06R\x04line\x12\x11\n" +
 	"\x04at_s\x18\x03 \x01(\x03R\x03atS\x12\x16\n" +
-	"\x06latest\x18\x04 \x01(\bR\x06latest\"\xea\x02\n" +
+	"\x06latest\x18\x04 \x01(\bR\x06latest\x12\x19\n" +
+	"\btable_id\x18\x05 \x01(\x06R\atableId\x124\n" +
+	"\tlast_link\x18\x06 \x01(\v2\x17.heatsink.v1.StoredPartR\blastLink\x124\n" +
+	"\tbase_link\x18\a \x01(\v2\x17.heatsink.v1.StoredPartR\bbaseLink\"\xf6\x02\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x06R\atableId\x126\n" +
@@ -5014,17 +5059,19 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"created_ms\x18\x04 \x01(\x03R\tcreatedMs\x123\n" +
 	"\x04tags\x18\x05 \x03(\v2\x1f.heatsink.v1.Timeline.TagsEntryR\x04tags\x12\x14\n" +
-	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x18\n" +
-	"\acurrent\x18\a \x01(\bR\acurrent\x1a8\n" +
+	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x12\n" +
+	"\x04line\x18\a \x01(\x06R\x04line\x12\x10\n" +
+	"\x03own\x18\b \x01(\bR\x03own\x1a8\n" +
 	"\x06Window\x12\x17\n" +
 	"\afirst_s\x18\x01 \x01(\x03R\x06firstS\x12\x15\n" +
 	"\x06last_s\x18\x02 \x01(\x03R\x05lastS\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
 	"\x10TimelinesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"W\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x19\n" +
+	"\bonly_own\x18\x03 \x01(\bR\aonlyOwn\"W\n" +
 	"\fTimelineList\x123\n" +
 	"\ttimelines\x18\x01 \x03(\v2\x15.heatsink.v1.TimelineR\ttimelines\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\x99\x03\n" +
@@ -5299,25 +5346,26 @@ var file_control_proto_goTypes = []any{
 	(*DateRange)(nil),          // 69: heatsink.v1.DateRange
 	(*PartitionStatus)(nil),    // 70: heatsink.v1.PartitionStatus
 	(*BackupFile)(nil),         // 71: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 72: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 73: heatsink.v1.Revocations
-	(*Process)(nil),            // 74: heatsink.v1.Process
-	(*Traffic)(nil),            // 75: heatsink.v1.Traffic
-	(*StreamStatus)(nil),       // 76: heatsink.v1.StreamStatus
-	(*Identity)(nil),           // 77: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 78: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 79: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 80: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 81: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 82: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 83: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 84: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 85: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 86: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 87: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 88: heatsink.v1.BackupSetList
-	(*History)(nil),            // 89: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 90: heatsink.v1.UpgradeStatus
+	(*StoredPart)(nil),         // 72: heatsink.v1.StoredPart
+	(*IndexChoice)(nil),        // 73: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 74: heatsink.v1.Revocations
+	(*Process)(nil),            // 75: heatsink.v1.Process
+	(*Traffic)(nil),            // 76: heatsink.v1.Traffic
+	(*StreamStatus)(nil),       // 77: heatsink.v1.StreamStatus
+	(*Identity)(nil),           // 78: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 79: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 80: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 81: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 82: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 83: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 84: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 85: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 86: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 87: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 88: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 89: heatsink.v1.BackupSetList
+	(*History)(nil),            // 90: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 91: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	61,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -5371,110 +5419,112 @@ var file_control_proto_depIdxs = []int32{
 	71,  // 48: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
 	38,  // 49: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
 	35,  // 50: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	59,  // 51: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
-	60,  // 52: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
-	39,  // 53: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
-	33,  // 54: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	38,  // 55: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
-	16,  // 56: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 57: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	72,  // 58: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 59: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 60: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 61: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 62: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	38,  // 63: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
-	45,  // 64: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	44,  // 65: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	73,  // 66: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	50,  // 67: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 68: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	74,  // 69: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	75,  // 70: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	76,  // 71: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
-	15,  // 72: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	49,  // 73: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	77,  // 74: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 75: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	78,  // 76: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	79,  // 77: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	77,  // 78: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 79: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 80: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 81: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 82: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 83: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 84: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 85: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 86: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 87: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	44,  // 88: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	80,  // 89: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	46,  // 90: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 91: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 92: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 93: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 94: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	42,  // 95: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	40,  // 96: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
-	38,  // 97: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
-	81,  // 98: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	81,  // 99: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	81,  // 100: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	81,  // 101: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	80,  // 102: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	82,  // 103: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	83,  // 104: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	51,  // 105: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	52,  // 106: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	53,  // 107: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 108: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 109: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	53,  // 110: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	54,  // 111: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	55,  // 112: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	84,  // 113: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	85,  // 114: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	80,  // 115: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 116: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 117: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 118: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 119: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 120: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 121: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 122: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 123: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 124: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	44,  // 125: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	47,  // 126: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	80,  // 127: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 128: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 129: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 130: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 131: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 132: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	41,  // 133: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
-	35,  // 134: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
-	86,  // 135: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	87,  // 136: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	88,  // 137: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	86,  // 138: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	48,  // 139: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	89,  // 140: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	90,  // 141: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	50,  // 142: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	80,  // 143: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	80,  // 144: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	80,  // 145: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 146: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	80,  // 147: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	80,  // 148: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	56,  // 149: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	113, // [113:150] is the sub-list for method output_type
-	76,  // [76:113] is the sub-list for method input_type
-	76,  // [76:76] is the sub-list for extension type_name
-	76,  // [76:76] is the sub-list for extension extendee
-	0,   // [0:76] is the sub-list for field type_name
+	72,  // 51: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
+	72,  // 52: heatsink.v1.RestorePoint.base_link:type_name -> heatsink.v1.StoredPart
+	59,  // 53: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
+	60,  // 54: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
+	39,  // 55: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
+	33,  // 56: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	38,  // 57: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
+	16,  // 58: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 59: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	73,  // 60: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 61: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 62: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 63: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 64: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	38,  // 65: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
+	45,  // 66: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	44,  // 67: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	74,  // 68: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	50,  // 69: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 70: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	75,  // 71: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	76,  // 72: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	77,  // 73: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 74: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	49,  // 75: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	78,  // 76: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 77: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	79,  // 78: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	80,  // 79: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	78,  // 80: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 81: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 82: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 83: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 84: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 85: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 86: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 87: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 88: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 89: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	44,  // 90: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	81,  // 91: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	46,  // 92: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 93: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 94: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 95: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 96: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	42,  // 97: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	40,  // 98: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
+	38,  // 99: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
+	82,  // 100: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	82,  // 101: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	82,  // 102: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	82,  // 103: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	81,  // 104: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	83,  // 105: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	84,  // 106: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	51,  // 107: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	52,  // 108: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	53,  // 109: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 110: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 111: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	53,  // 112: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	54,  // 113: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	55,  // 114: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	85,  // 115: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	86,  // 116: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	81,  // 117: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 118: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 119: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 120: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 121: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 122: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 123: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 124: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 125: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 126: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	44,  // 127: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	47,  // 128: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	81,  // 129: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 130: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 131: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 132: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 133: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 134: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	41,  // 135: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
+	35,  // 136: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
+	87,  // 137: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	88,  // 138: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	89,  // 139: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	87,  // 140: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	48,  // 141: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	90,  // 142: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	91,  // 143: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	50,  // 144: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	81,  // 145: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	81,  // 146: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	81,  // 147: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 148: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	81,  // 149: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	81,  // 150: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	56,  // 151: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	115, // [115:152] is the sub-list for method output_type
+	78,  // [78:115] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5489,6 +5539,7 @@ func file_control_proto_init() {
 	file_level_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()
+	file_shipping_proto_init()
 	file_stream_proto_init()
 	file_traffic_proto_init()
 	file_control_proto_msgTypes[2].OneofWrappers = []any{}

@@ -906,9 +906,12 @@ func (m *RestorePoint) CloneVT() *RestorePoint {
 	}
 	r := new(RestorePoint)
 	r.Table = m.Table
-	r.TableId = m.TableId
+	r.Line = m.Line
 	r.AtS = m.AtS
 	r.Latest = m.Latest
+	r.TableId = m.TableId
+	r.LastLink = m.LastLink.CloneVT()
+	r.BaseLink = m.BaseLink.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -947,7 +950,8 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.TableId = m.TableId
 	r.CreatedMs = m.CreatedMs
 	r.Ended = m.Ended
-	r.Current = m.Current
+	r.Line = m.Line
+	r.Own = m.Own
 	if rhs := m.Windows; rhs != nil {
 		tmpContainer := make([]*Timeline_Window, len(rhs))
 		for k, v := range rhs {
@@ -980,6 +984,7 @@ func (m *TimelinesRequest) CloneVT() *TimelinesRequest {
 	r := new(TimelinesRequest)
 	r.Table = m.Table
 	r.After = m.After
+	r.OnlyOwn = m.OnlyOwn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2799,13 +2804,22 @@ func (this *RestorePoint) EqualVT(that *RestorePoint) bool {
 	if this.Table != that.Table {
 		return false
 	}
-	if this.TableId != that.TableId {
+	if this.Line != that.Line {
 		return false
 	}
 	if this.AtS != that.AtS {
 		return false
 	}
 	if this.Latest != that.Latest {
+		return false
+	}
+	if this.TableId != that.TableId {
+		return false
+	}
+	if !this.LastLink.EqualVT(that.LastLink) {
+		return false
+	}
+	if !this.BaseLink.EqualVT(that.BaseLink) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2887,7 +2901,10 @@ func (this *Timeline) EqualVT(that *Timeline) bool {
 	if this.Ended != that.Ended {
 		return false
 	}
-	if this.Current != that.Current {
+	if this.Line != that.Line {
+		return false
+	}
+	if this.Own != that.Own {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2910,6 +2927,9 @@ func (this *TimelinesRequest) EqualVT(that *TimelinesRequest) bool {
 		return false
 	}
 	if this.After != that.After {
+		return false
+	}
+	if this.OnlyOwn != that.OnlyOwn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6298,6 +6318,32 @@ func (m *RestorePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseLink != nil {
+		size, err := m.BaseLink.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.LastLink != nil {
+		size, err := m.LastLink.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.TableId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TableId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Latest {
 		i--
 		if m.Latest {
@@ -6313,9 +6359,9 @@ func (m *RestorePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.TableId != 0 {
+	if m.Line != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TableId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Line))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -6402,15 +6448,21 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Current {
+	if m.Own {
 		i--
-		if m.Current {
+		if m.Own {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x40
+	}
+	if m.Line != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Line))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.Ended {
 		i--
@@ -6503,6 +6555,16 @@ func (m *TimelinesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyOwn {
+		i--
+		if m.OnlyOwn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.After) > 0 {
 		i -= len(m.After)
@@ -8963,7 +9025,7 @@ func (m *RestorePoint) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.TableId != 0 {
+	if m.Line != 0 {
 		n += 9
 	}
 	if m.AtS != 0 {
@@ -8971,6 +9033,17 @@ func (m *RestorePoint) SizeVT() (n int) {
 	}
 	if m.Latest {
 		n += 2
+	}
+	if m.TableId != 0 {
+		n += 9
+	}
+	if m.LastLink != nil {
+		l = m.LastLink.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BaseLink != nil {
+		l = m.BaseLink.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9025,7 +9098,10 @@ func (m *Timeline) SizeVT() (n int) {
 	if m.Ended {
 		n += 2
 	}
-	if m.Current {
+	if m.Line != 0 {
+		n += 9
+	}
+	if m.Own {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9045,6 +9121,9 @@ func (m *TimelinesRequest) SizeVT() (n int) {
 	l = len(m.After)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyOwn {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16375,13 +16454,13 @@ func (m *RestorePoint) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TableId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Line", wireType)
 			}
-			m.TableId = 0
+			m.Line = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TableId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Line = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
@@ -16422,6 +16501,88 @@ func (m *RestorePoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Latest = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableId", wireType)
+			}
+			m.TableId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TableId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLink", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastLink == nil {
+				m.LastLink = &StoredPart{}
+			}
+			if err := m.LastLink.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLink", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BaseLink == nil {
+				m.BaseLink = &StoredPart{}
+			}
+			if err := m.BaseLink.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16805,8 +16966,18 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ended = bool(v != 0)
 		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Line", wireType)
+			}
+			m.Line = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Line = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Current", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Own", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -16823,7 +16994,7 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Current = bool(v != 0)
+			m.Own = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16939,6 +17110,26 @@ func (m *TimelinesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.After = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyOwn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyOwn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2633,6 +2633,7 @@ type LoadCommand struct {
 	Items         []byte                 `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"`     // an item.Packed
 	Records       []byte                 `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"` // of request IDs, packed likewise: a name for each key, and a record for each item
 	Dedup         *Dedup                 `protobuf:"bytes,5,opt,name=dedup,proto3" json:"dedup,omitempty"`     // of the partition that was backed up. It comes with any records
+	Ids           []byte                 `protobuf:"bytes,80,opt,name=ids,proto3" json:"ids,omitempty"`        // packed likewise: no key, and for each item some of a HistoryRow's ids
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2698,6 +2699,13 @@ func (x *LoadCommand) GetRecords() []byte {
 func (x *LoadCommand) GetDedup() *Dedup {
 	if x != nil {
 		return x.Dedup
+	}
+	return nil
+}
+
+func (x *LoadCommand) GetIds() []byte {
+	if x != nil {
+		return x.Ids
 	}
 	return nil
 }
@@ -3637,13 +3645,14 @@ const file_partition_proto_rawDesc = "" +
 	"\x06FREEZE\x10\x01\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x02\x12\t\n" +
-	"\x05ABORT\x10\x03\"\x91\x01\n" +
+	"\x05ABORT\x10\x03\"\xa3\x01\n" +
 	"\vLoadCommand\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
 	"\x05items\x18\x03 \x01(\fR\x05items\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12(\n" +
-	"\x05dedup\x18\x05 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\"R\n" +
+	"\x05dedup\x18\x05 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12\x10\n" +
+	"\x03ids\x18P \x01(\fR\x03ids\"R\n" +
 	"\rCreditCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -99,6 +99,9 @@ var introduced = map[Level][]string{
 		// Patches of directories need none either: only a node that asks for them gets them.
 		"NodeReport.remembered_directories", "NodeReportAck.directory_patches",
 
+		// Restores to a time.
+		"Backup.point", "RestoreRequest.point", "Restore.point", "LoadRequest.fold", "LoadResult.later_segments", "LoadCommand.ids",
+
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
 	},

@@ -1,9 +1,8 @@
 package request
 
 import (
-	"math"
-
 	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -49,8 +48,8 @@ func (r *UpdateContinuousBackups) Days() (uint32, error) {
 // RestoreTableToPointInTime is the call of that name.
 type RestoreTableToPointInTime struct {
 	SourceTableName, SourceTableArn *string
-	// SourceTableId is Heatsink's own. It chooses among the tables that had one name, as two clusters' may in one store.
-	SourceTableId           string
+	// SourceCluster is Heatsink's own. It chooses among the clusters that share a store.
+	SourceCluster           string
 	RestoreDateTime         *float64 // seconds since 1970
 	UseLatestRestorableTime bool
 	RestoreTarget
@@ -67,17 +66,21 @@ func (r *RestoreTableToPointInTime) Table() (string, error) {
 	return *r.SourceTableName, checkTableName(*r.SourceTableName)
 }
 
-// Point returns the second that is asked for, of a table whose ID is left open.
-func (r *RestoreTableToPointInTime) Point() (*wire.RestorePoint, error) {
-	table, err := r.Table()
-	switch at := r.RestoreDateTime; {
-	case err != nil:
+// Point returns the second that is asked for.
+func (r *RestoreTableToPointInTime) Point() (point *wire.RestorePoint, err error) {
+	point = &wire.RestorePoint{Latest: r.UseLatestRestorableTime}
+	if point.Table, err = r.Table(); err != nil {
 		return nil, err
-	case (at != nil) == r.UseLatestRestorableTime:
-		return nil, item.Invalid("Invalid Request: Exactly one of RestoreDateTime and UseLatestRestorableTime must be specified")
-	case at == nil:
-		return &wire.RestorePoint{Table: table, Latest: true}, nil
-	default:
-		return &wire.RestorePoint{Table: table, AtS: int64(math.Floor(min(max(*at, 0), lastSecond)))}, nil
 	}
+	if at := r.RestoreDateTime; (at != nil) == point.Latest {
+		return nil, item.Invalid("Invalid Request: Exactly one of RestoreDateTime and UseLatestRestorableTime must be specified")
+	} else if at != nil {
+		point.AtS = int64(min(max(*at, 0), lastSecond))
+	}
+	if r.SourceCluster != "" {
+		if point.Line, err = keyspace.Parse(r.SourceCluster); err != nil {
+			return nil, item.Invalid("SourceCluster must be 16 hexadecimal digits")
+		}
+	}
+	return point, nil
 }

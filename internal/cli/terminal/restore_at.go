@@ -1,0 +1,174 @@
+package terminal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/rpc/wire"
+)
+
+// planTime is for restore-all --at.
+func (c *RestoreAll) planTime(ctx context.Context) (*restorePlan, error) {
+	var at second
+	if c.At != "latest" {
+		t, err := time.Parse(time.RFC3339, c.At)
+		if at = second(t.Unix()); err != nil || at <= 0 {
+			return nil, fmt.Errorf(`--at takes "latest", or a time with its zone, such as %s`, time.Now().Format(time.RFC3339))
+		}
+	}
+	all, err := c.allTimelines(ctx)
+	if err != nil {
+		return nil, err
+	}
+	timelines, err := ofOneCluster(slices.DeleteFunc(all, func(t timeline) bool { return !c.selects(t) }), at)
+	if err != nil {
+		return nil, err
+	}
+	if at == 0 {
+		if at, err = latestOfAll(timelines); err != nil {
+			return nil, err
+		}
+	}
+	plan := planSecond(timelines, at, c.Suffix)
+	if c.At == "latest" && !c.DryRun {
+		plan.again = "The same command with --at " + at.String()
+		if err := c.checkNamesAreFree(ctx, plan); err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(os.Stderr, "Restoring %d tables to %v.\n", len(plan.tables), at)
+	}
+	return plan, nil
+}
+
+func (c *RestoreAll) selects(t timeline) bool {
+	for key, value := range c.Tag {
+		if has, ok := t.Tags[key]; !ok || has != value {
+			return false
+		}
+	}
+	return c.wants(t.TableName) && cmp.Or(c.FromCluster, t.Cluster) == t.Cluster
+}
+
+func newestOf(timelines []timeline) (newest second) {
+	for _, t := range timelines {
+		newest = max(newest, t.latest())
+	}
+	return newest
+}
+
+// ofOneCluster keeps the timelines of the cluster that is meant: this one if it can restore the time, or else the only one that can. A time of zero is the latest.
+func ofOneCluster(timelines []timeline, at second) ([]timeline, error) {
+	newest, able := newestOf(timelines), map[string]bool{}
+	for _, t := range timelines {
+		if at != 0 && !t.holds(at) || at == 0 && (t.latest() == 0 || newest-t.latest() > wire.LatestSpreadS) {
+			continue
+		}
+		if able[t.Cluster] = true; t.Own {
+			able = map[string]bool{t.Cluster: true}
+			break
+		}
+	}
+	switch {
+	case len(timelines) == 0:
+		return nil, errors.New("the store has no history of any such table. Point-in-time recovery must have been on, with the same --backups")
+	case newest == 0:
+		return nil, errors.New("no time can be restored yet, since the tables' first copies are still being made")
+	case len(able) == 0:
+		return nil, fmt.Errorf(`no table can be restored to %v. The latest that any can is %v, and "heatsink backups TABLE" lists each one's times`, at, newest)
+	case len(able) > 1:
+		return nil, fmt.Errorf("several clusters have such tables in this store. Choose one with --from-cluster: %s", strings.Join(slices.Sorted(maps.Keys(able)), ", "))
+	}
+	return slices.DeleteFunc(timelines, func(t timeline) bool { return !able[t.Cluster] }), nil
+}
+
+// latestOfAll returns the latest second that every table has reached which is still being shipped. If none is, it goes by the last table of each name.
+func latestOfAll(timelines []timeline) (second, error) {
+	last := map[string]timeline{}
+	for _, t := range timelines {
+		if t.latest() > 0 && t.latest() >= last[t.TableName].latest() {
+			last[t.TableName] = t
+		}
+	}
+	deciding := slices.Collect(maps.Values(last))
+	if slices.ContainsFunc(deciding, func(t timeline) bool { return !t.Ended }) {
+		deciding = slices.DeleteFunc(deciding, func(t timeline) bool { return t.Ended })
+	}
+	slowest := slices.MinFunc(deciding, func(a, b timeline) int { return cmp.Compare(a.latest(), b.latest()) })
+	if newest := newestOf(deciding); newest-slowest.latest() > wire.LatestSpreadS {
+		return 0, fmt.Errorf("%s can be restored only up to %v, and others up to %v. Give --at one of those times, or choose tables with --tables",
+			harmless(slowest.TableName), slowest.latest(), newest)
+	}
+	return slowest.latest(), nil
+}
+
+// planSecond takes the timelines of one cluster. A table that had yet to be made is left out, and so is one that had ended.
+func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
+	chosen, missing, ended := map[string]timeline{}, map[string]error{}, map[string]bool{}
+	for _, t := range timelines {
+		switch {
+		case t.holds(at):
+			chosen[t.TableName] = t // of two, control too takes the later
+		case t.CreationDateTime > float64(at):
+		case t.Ended && t.latest() < at:
+			ended[t.TableName] = true
+		default:
+			missing[t.TableName] = fmt.Errorf(`it can't be restored to %v. "heatsink backups %s" lists the times to which it can`, at, t.TableName)
+		}
+	}
+	plan := &restorePlan{source: "to " + at.String(), again: "The same command", answer: object{"RestoreDateTime": at}, missing: missing}
+	for _, name := range slices.Sorted(maps.Keys(chosen)) {
+		delete(missing, name)
+		delete(ended, name)
+		t := chosen[name]
+		plan.tables = append(plan.tables, tableRestore{
+			name: name + suffix, call: "RestoreTableToTimeWithSettings",
+			in:     object{"SourceTableName": name, "SourceCluster": t.Cluster, "RestoreDateTime": at, "TargetTableName": name + suffix},
+			madeIt: func(r restoreSummary) bool { return r.SourceTableID == t.TableID && second(r.RestoreDateTime) == at },
+		})
+	}
+	if names := slices.Sorted(maps.Keys(ended)); len(names) > 0 {
+		plan.answer["LeftOut"] = names
+		fmt.Fprintf(os.Stderr, "These are left out, since their histories end sooner, with their deletion or with recovery being turned off: %s.\n", someOf(names))
+	}
+	return plan
+}
+
+// checkNamesAreFree keeps a second run with "latest" from finishing the first's work at a later second, which would split transactions.
+func (c *RestoreAll) checkNamesAreFree(ctx context.Context, plan *restorePlan) error {
+	wanted := map[string]bool{}
+	for _, table := range plan.tables {
+		wanted[table.name] = true
+	}
+	for in := (object{}); ; {
+		var page struct {
+			TableNames             []string
+			LastEvaluatedTableName string
+		}
+		if err := c.client.Insist(ctx, client.Dynamo+"ListTables", in, &page); err != nil {
+			return c.advise(err)
+		}
+		if i := slices.IndexFunc(page.TableNames, func(name string) bool { return wanted[name] }); i >= 0 {
+			return c.explainTaken(ctx, page.TableNames[i])
+		}
+		if in["ExclusiveStartTableName"] = page.LastEvaluatedTableName; page.LastEvaluatedTableName == "" {
+			return nil
+		}
+	}
+}
+
+func (c *RestoreAll) explainTaken(ctx context.Context, name string) error {
+	var found struct{ Table restoredTable }
+	advice := "Give --suffix, or choose other tables"
+	if c.call(ctx, client.Dynamo+"DescribeTable", object{"TableName": name}, &found) == nil && found.Table.RestoreSummary.SourceTableID != "" {
+		advice += fmt.Sprintf(". To go on with the command that restored it, give --at %v", second(found.Table.RestoreSummary.RestoreDateTime))
+	}
+	return fmt.Errorf("nothing has been restored, since the table %s exists. %s", harmless(name), advice)
+}
