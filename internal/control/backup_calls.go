@@ -80,3 +80,11 @@ func (s *service) DeleteBackupSet(ctx context.Context, request *wire.BackupSetRe
 		return sets.Delete(ctx, client.OriginOf(ctx), request.Id)
 	})
 }
+
+func (s *service) ListTimelines(ctx context.Context, request *wire.TimelinesRequest) (*wire.TimelineList, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.TimelineList, error) { return m.Pasts.ListTimelines(ctx, request) })
+}
+
+func (s *service) FindRestorePoint(ctx context.Context, point *wire.RestorePoint) (*wire.Backup, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) { return m.Pasts.FindRestorePoint(ctx, point) })
+}

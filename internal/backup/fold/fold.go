@@ -106,7 +106,8 @@ type merger struct {
 	fold    *Fold
 	yield   func(item.Packed, error) bool
 	chunk   item.Packed
-	stopped bool // by whoever takes the chunks
+	changed place // the last that a change has been passed on for
+	stopped bool  // by whoever takes the chunks
 }
 
 func (m *merger) run(ctx context.Context, hashes keyspace.Range, base Chunks) error {
@@ -134,12 +135,8 @@ func (m *merger) run(ctx context.Context, hashes keyspace.Range, base Chunks) er
 
 // take passes on the changes up to one of the base's items, and that item unless it has changed.
 func (m *merger) take(ctx context.Context, at []byte, e item.Entry) error {
-	changed := false
-	err := m.addChanges(ctx, func(p place) bool {
-		changed = changed || len(m.fold.ready) > 0 && string(p) == string(at)
-		return string(p) <= string(at)
-	})
-	if err == nil && !changed {
+	err := m.addChanges(ctx, func(p place) bool { return string(p) <= string(at) })
+	if err == nil && string(m.changed) != string(at) {
 		m.chunk = m.chunk.Append(e)
 		err = m.flush(chunkBytes)
 	}
@@ -151,7 +148,7 @@ func (m *merger) addChanges(ctx context.Context, due func(place) bool) (err erro
 	for f := m.fold; err == nil; {
 		switch {
 		case len(f.ready) > 0 && due(f.ready[0].at):
-			m.chunk = f.ready[0].appendTo(m.chunk)
+			m.chunk, m.changed = f.ready[0].appendTo(m.chunk), f.ready[0].at
 			f.ready[0], f.ready = change{}, f.ready[1:]
 			err = m.flush(chunkBytes)
 		case len(f.ready) == 0 && !f.all && due(f.end):

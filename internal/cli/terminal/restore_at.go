@@ -38,12 +38,15 @@ func (c *RestoreAll) planTime(ctx context.Context) (*restorePlan, error) {
 		}
 	}
 	plan := planSecond(timelines, at, c.Suffix)
+	if !timelines[0].Own {
+		plan.source += ", as cluster " + timelines[0].Cluster + " had them"
+	}
 	if c.At == "latest" && !c.DryRun {
 		plan.again = "The same command with --at " + at.String()
 		if err := c.checkNamesAreFree(ctx, plan); err != nil {
 			return nil, err
 		}
-		fmt.Fprintf(os.Stderr, "Restoring %d tables to %v.\n", len(plan.tables), at)
+		fmt.Fprintf(os.Stderr, "Restoring %d tables %s.\n", len(plan.tables), plan.source)
 	}
 	return plan, nil
 }
@@ -64,16 +67,16 @@ func newestOf(timelines []timeline) (newest second) {
 	return newest
 }
 
-// ofOneCluster keeps the timelines of the cluster that is meant: this one if it can restore the time, or else the only one that can. A time of zero is the latest.
+// ofOneCluster keeps the timelines of the cluster that is meant: this one if it had such tables at the time, or else the only one
+// that can restore that time. A time of zero is the latest.
 func ofOneCluster(timelines []timeline, at second) ([]timeline, error) {
+	if slices.ContainsFunc(timelines, func(t timeline) bool { return t.Own && (at == 0 || t.CreationDateTime <= float64(at)) }) {
+		timelines = slices.DeleteFunc(timelines, func(t timeline) bool { return !t.Own })
+	}
 	newest, able := newestOf(timelines), map[string]bool{}
 	for _, t := range timelines {
-		if at != 0 && !t.holds(at) || at == 0 && (t.latest() == 0 || newest-t.latest() > wire.LatestSpreadS) {
-			continue
-		}
-		if able[t.Cluster] = true; t.Own {
-			able = map[string]bool{t.Cluster: true}
-			break
+		if t.holds(at) || at == 0 && newest-t.latest() <= wire.LatestSpreadS {
+			able[t.Cluster] = true
 		}
 	}
 	switch {

@@ -298,7 +298,13 @@ func (m *Manager) restorable(ctx context.Context, request *wire.RestoreRequest) 
 	if r := request.Rejection; r != nil {
 		return nil, status.Error(codes.Code(r.Code), r.Message)
 	}
-	backup, err := m.Describe(ctx, request.Backup)
+	var backup *wire.Backup
+	var err error
+	if request.Point != nil {
+		backup, err = m.Pasts.FindRestorePoint(ctx, request.Point)
+	} else {
+		backup, err = m.Describe(ctx, request.Backup)
+	}
 	switch {
 	case err != nil:
 		return nil, err

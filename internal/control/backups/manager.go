@@ -49,6 +49,8 @@ type Decide func(ctx context.Context, f func(c *controller.Controller, now time.
 
 // A Manager looks after backups for one term of the elected control process. It is safe for concurrent use.
 type Manager struct {
+	Pasts Pasts
+
 	store  *Store
 	decide Decide
 	dial   func(address string) (wire.BackupAgentClient, error)
@@ -81,10 +83,12 @@ func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
 
 // NewManager returns a manager. Without a store it only says that there is none.
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
-	return &Manager{
+	m := &Manager{
 		store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1),
 		running: map[uint64]*run{}, starting: map[backupKey]int{}, marks: map[string]*ownMark{}, notices: map[archive.Restore]seenMark{},
 	}
+	m.Pasts.m = m
+	return m
 }
 
 // Run keeps one goroutine on each job, until the term ends.

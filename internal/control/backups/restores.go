@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/backup/archive"
+	"heatsink/internal/backup/shipped"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
@@ -39,21 +40,27 @@ func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
 	} else if err != nil {
 		return err
 	}
+	sections, err := sectionsToFold(ctx, m.store, job.Backup.Point)
+	if err != nil {
+		return err
+	}
 	loading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	parts, err := m.cover(loading, job, job.Id, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
-		whole := manifest.Segments[sort.Search(len(manifest.Segments), func(i int) bool { return manifest.Segments[i].Last >= hashes.First })]
-		part := &wire.BackupSegment{First: hashes.First, Last: min(hashes.Last, whole.Last), Files: whole.Files, RecordFiles: whole.RecordFiles}
-		part.Dedup = whole.Dedup
-		if job.ForgottenUuidMs > whole.Dedup.GetForgottenUuidMs() {
-			part.Dedup = cmp.Or(whole.Dedup.CloneVT(), new(wire.Dedup))
-			part.Dedup.ForgottenUuidMs = job.ForgottenUuidMs
+		request := &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id}
+		if point := job.Backup.Point; point != nil {
+			request.Fold = &wire.Fold{AtS: point.AtS}
+			hashes, request.Fold.Sections = sectionsOf(sections, hashes)
 		}
-		result, err := agent.Load(ctx, &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id, Segment: part})
+		segments := segmentsOf(manifest, hashes, job.ForgottenUuidMs)
+		if request.Segment = segments[0]; request.Fold != nil {
+			request.Fold.LaterSegments = segments[1:]
+		}
+		result, err := agent.Load(ctx, request)
 		if err != nil && m.backupIsGone(ctx, job) {
 			stop(errBackupDeleted)
 		}
-		return &wire.BackupSegment{First: part.First, Last: part.Last, Items: result.GetItems()}, err
+		return &wire.BackupSegment{First: hashes.First, Last: segments[result.GetLaterSegments()].Last, Items: result.GetItems()}, err
 	})
 	if context.Cause(loading) == errBackupDeleted {
 		return errBackupDeleted
@@ -66,6 +73,54 @@ func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
 		return m.startOver(ctx, job, fmt.Errorf("%d items were loaded, and the backup has %d", loaded, want))
 	}
 	return err
+}
+
+// segmentsInStep is a partition of the default size.
+const segmentsInStep = 16
+
+// segmentsOf returns the first of the segments that have some hashes, narrowed to those.
+func segmentsOf(manifest *wire.BackupManifest, hashes keyspace.Range, forgottenUUIDMs uint64) (parts []*wire.BackupSegment) {
+	first := sort.Search(len(manifest.Segments), func(i int) bool { return manifest.Segments[i].Last >= hashes.First })
+	for _, whole := range manifest.Segments[first:] {
+		if whole.First > hashes.Last || len(parts) == segmentsInStep {
+			break
+		}
+		part := &wire.BackupSegment{
+			First: max(hashes.First, whole.First), Last: min(hashes.Last, whole.Last),
+			Files: whole.Files, RecordFiles: whole.RecordFiles, Dedup: whole.Dedup, ClockUs: whole.ClockUs,
+		}
+		if forgottenUUIDMs > whole.Dedup.GetForgottenUuidMs() {
+			part.Dedup = cmp.Or(whole.Dedup.CloneVT(), new(wire.Dedup))
+			part.Dedup.ForgottenUuidMs = forgottenUUIDMs
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// sectionsToFold returns none for the restore of an ordinary backup.
+func sectionsToFold(ctx context.Context, store *Store, point *wire.RestorePoint) ([]*wire.ShippedSection, error) {
+	if point == nil {
+		return nil, nil
+	}
+	return shipped.In(store.Archive).Sections(ctx, &wire.ShippedStretch{Last: point.LastLink, After: point.AfterLink}, point.AtS)
+}
+
+// sectionsInStep keeps a call to a node at about 15 MB. One hash is in fewer: a week has 10,080 rounds.
+const sectionsInStep = 100_000
+
+// sectionsOf returns the sections that have some of the hashes. It leaves the later hashes out if there are too many.
+func sectionsOf(all []*wire.ShippedSection, hashes keyspace.Range) (keyspace.Range, []*wire.ShippedSection) {
+	var some []*wire.ShippedSection
+	for _, s := range all {
+		if s.First <= hashes.Last && s.Last >= hashes.First {
+			some = append(some, s)
+		}
+	}
+	if len(some) > sectionsInStep && hashes.First < hashes.Last {
+		return sectionsOf(some, keyspace.Range{First: hashes.First, Last: hashes.First + (hashes.Last-hashes.First)/2})
+	}
+	return hashes, some
 }
 
 // backupIsGone doesn't go by the tombstone alone, since a mirror of the store gets those and keeps the files.

@@ -29,7 +29,7 @@ func (b *Backups) restoredTable(now time.Duration, wallMs int64, request *wire.R
 		return nil, err
 	}
 	old := backup.Table
-	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, Source: backup, AllSettings: request.AllSettings}
+	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, Source: backup, AllSettings: request.AllSettings, Point: backup.Point}
 	if b.levels.Require(now, level.RestoredIDs) == nil {
 		restore.HasAllIds = latecopy.BackupHasAllIDs(backup)
 	} else {

@@ -211,6 +211,9 @@ func (b *Backups) Finish(done *wire.BackupJob) {
 			was := done.Backup.Table
 			meta.TtlAttribute, meta.DeletionProtection = was.TtlAttribute, meta.DeletionProtection || was.DeletionProtection
 			b.streams.restore(t, meta, was)
+			if was.GetRecoveryDays() > 0 {
+				meta.RecoveryDays = cmp.Or(meta.RecoveryDays, was.RecoveryDays)
+			}
 		}
 		meta.Restore.Stage, meta.Restore.Source = wire.Restore_OPENING, nil
 		b.lifecycle.revise(t, meta)

@@ -3030,9 +3030,9 @@ type RestorePoint struct {
 	Latest bool                   `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`      // instead of that
 	// Filled in by control.
 	TableId uint64 `protobuf:"fixed64,5,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	// The changes since the base are in the links from the first of these back to the second, which is left out.
+	// The ShippedStretch that has the changes since the base.
 	LastLink      *StoredPart `protobuf:"bytes,6,opt,name=last_link,json=lastLink,proto3" json:"last_link,omitempty"`
-	BaseLink      *StoredPart `protobuf:"bytes,7,opt,name=base_link,json=baseLink,proto3" json:"base_link,omitempty"`
+	AfterLink     uint64      `protobuf:"varint,7,opt,name=after_link,json=afterLink,proto3" json:"after_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3109,11 +3109,11 @@ func (x *RestorePoint) GetLastLink() *StoredPart {
 	return nil
 }
 
-func (x *RestorePoint) GetBaseLink() *StoredPart {
+func (x *RestorePoint) GetAfterLink() uint64 {
 	if x != nil {
-		return x.BaseLink
+		return x.AfterLink
 	}
-	return nil
+	return 0
 }
 
 // A Timeline is all that the store can restore of one table.
@@ -5043,15 +5043,16 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"BackupList\x12-\n" +
 	"\abackups\x18\x01 \x03(\v2\x13.heatsink.v1.BackupR\abackups\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xea\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xd3\x01\n" +
 	"\fRestorePoint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\x06R\x04line\x12\x11\n" +
 	"\x04at_s\x18\x03 \x01(\x03R\x03atS\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\x12\x19\n" +
 	"\btable_id\x18\x05 \x01(\x06R\atableId\x124\n" +
-	"\tlast_link\x18\x06 \x01(\v2\x17.heatsink.v1.StoredPartR\blastLink\x124\n" +
-	"\tbase_link\x18\a \x01(\v2\x17.heatsink.v1.StoredPartR\bbaseLink\"\xf6\x02\n" +
+	"\tlast_link\x18\x06 \x01(\v2\x17.heatsink.v1.StoredPartR\blastLink\x12\x1d\n" +
+	"\n" +
+	"after_link\x18\a \x01(\x04R\tafterLink\"\xf6\x02\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x06R\atableId\x126\n" +
@@ -5420,111 +5421,110 @@ var file_control_proto_depIdxs = []int32{
 	38,  // 49: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
 	35,  // 50: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
 	72,  // 51: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
-	72,  // 52: heatsink.v1.RestorePoint.base_link:type_name -> heatsink.v1.StoredPart
-	59,  // 53: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
-	60,  // 54: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
-	39,  // 55: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
-	33,  // 56: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	38,  // 57: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
-	16,  // 58: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 59: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	73,  // 60: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 61: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 62: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 63: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 64: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	38,  // 65: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
-	45,  // 66: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	44,  // 67: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	74,  // 68: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	50,  // 69: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 70: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	75,  // 71: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	76,  // 72: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	77,  // 73: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
-	15,  // 74: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	49,  // 75: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	78,  // 76: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 77: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	79,  // 78: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	80,  // 79: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	78,  // 80: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 81: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 82: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 83: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 84: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 85: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 86: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 87: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 88: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 89: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	44,  // 90: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	81,  // 91: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	46,  // 92: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 93: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 94: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 95: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 96: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	42,  // 97: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	40,  // 98: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
-	38,  // 99: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
-	82,  // 100: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	82,  // 101: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	82,  // 102: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	82,  // 103: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	81,  // 104: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	83,  // 105: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	84,  // 106: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	51,  // 107: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	52,  // 108: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	53,  // 109: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 110: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 111: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	53,  // 112: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	54,  // 113: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	55,  // 114: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	85,  // 115: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	86,  // 116: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	81,  // 117: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 118: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 119: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 120: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 121: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 122: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 123: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 124: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 125: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 126: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	44,  // 127: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	47,  // 128: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	81,  // 129: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 130: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 131: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 132: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 133: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 134: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	41,  // 135: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
-	35,  // 136: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
-	87,  // 137: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	88,  // 138: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	89,  // 139: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	87,  // 140: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	48,  // 141: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	90,  // 142: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	91,  // 143: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	50,  // 144: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	81,  // 145: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	81,  // 146: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	81,  // 147: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 148: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	81,  // 149: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	81,  // 150: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	56,  // 151: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	115, // [115:152] is the sub-list for method output_type
-	78,  // [78:115] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	59,  // 52: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
+	60,  // 53: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
+	39,  // 54: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
+	33,  // 55: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	38,  // 56: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
+	16,  // 57: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 58: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	73,  // 59: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 60: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 61: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 62: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 63: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	38,  // 64: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
+	45,  // 65: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	44,  // 66: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	74,  // 67: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	50,  // 68: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 69: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	75,  // 70: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	76,  // 71: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	77,  // 72: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 73: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	49,  // 74: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	78,  // 75: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 76: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	79,  // 77: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	80,  // 78: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	78,  // 79: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 80: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 81: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 82: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 83: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 84: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 85: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 86: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 87: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 88: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	44,  // 89: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	81,  // 90: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	46,  // 91: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 92: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 93: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 94: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 95: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	42,  // 96: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	40,  // 97: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
+	38,  // 98: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
+	82,  // 99: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	82,  // 100: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	82,  // 101: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	82,  // 102: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	81,  // 103: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	83,  // 104: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	84,  // 105: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	51,  // 106: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	52,  // 107: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	53,  // 108: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 109: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 110: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	53,  // 111: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	54,  // 112: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	55,  // 113: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	85,  // 114: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	86,  // 115: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	81,  // 116: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 117: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 118: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 119: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 120: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 121: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 122: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 123: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 124: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 125: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	44,  // 126: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	47,  // 127: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	81,  // 128: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 129: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 130: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 131: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 132: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 133: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	41,  // 134: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
+	35,  // 135: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
+	87,  // 136: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	88,  // 137: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	89,  // 138: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	87,  // 139: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	48,  // 140: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	90,  // 141: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	91,  // 142: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	50,  // 143: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	81,  // 144: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	81,  // 145: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	81,  // 146: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 147: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	81,  // 148: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	81,  // 149: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	56,  // 150: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	114, // [114:151] is the sub-list for method output_type
+	77,  // [77:114] is the sub-list for method input_type
+	77,  // [77:77] is the sub-list for extension type_name
+	77,  // [77:77] is the sub-list for extension extendee
+	0,   // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -911,7 +911,7 @@ func (m *RestorePoint) CloneVT() *RestorePoint {
 	r.Latest = m.Latest
 	r.TableId = m.TableId
 	r.LastLink = m.LastLink.CloneVT()
-	r.BaseLink = m.BaseLink.CloneVT()
+	r.AfterLink = m.AfterLink
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2819,7 +2819,7 @@ func (this *RestorePoint) EqualVT(that *RestorePoint) bool {
 	if !this.LastLink.EqualVT(that.LastLink) {
 		return false
 	}
-	if !this.BaseLink.EqualVT(that.BaseLink) {
+	if this.AfterLink != that.AfterLink {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6318,15 +6318,10 @@ func (m *RestorePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BaseLink != nil {
-		size, err := m.BaseLink.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if m.AfterLink != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterLink))
 		i--
-		dAtA[i] = 0x3a
+		dAtA[i] = 0x38
 	}
 	if m.LastLink != nil {
 		size, err := m.LastLink.MarshalToSizedBufferVT(dAtA[:i])
@@ -9041,9 +9036,8 @@ func (m *RestorePoint) SizeVT() (n int) {
 		l = m.LastLink.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.BaseLink != nil {
-		l = m.BaseLink.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.AfterLink != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterLink))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16548,10 +16542,10 @@ func (m *RestorePoint) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BaseLink", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterLink", wireType)
 			}
-			var msglen int
+			m.AfterLink = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16561,28 +16555,11 @@ func (m *RestorePoint) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				m.AfterLink |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.BaseLink == nil {
-				m.BaseLink = &StoredPart{}
-			}
-			if err := m.BaseLink.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

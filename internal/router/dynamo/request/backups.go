@@ -12,9 +12,6 @@ import (
 
 const backupInARN = "/backup/"
 
-// lastSecond is later than any date that a caller can mean, and still fits in microseconds.
-const lastSecond = 1e10
-
 // BackupARN returns the name by which clients know a backup.
 func BackupARN(name *wire.BackupName) string { return ARNPrefix + name.Table + backupInARN + name.Id }
 
@@ -64,6 +61,7 @@ type ListBackups struct {
 
 // Build returns the page that is asked for, or nil if the call is for a type of backup that Heatsink doesn't make.
 func (r *ListBackups) Build() (_ *wire.ListBackupsRequest, err error) {
+	const lastSecond = 1e10
 	ms := func(seconds float64) int64 { return int64(math.Round(min(max(seconds, 0), lastSecond) * 1000)) }
 	list := &wire.ListBackupsRequest{FromMs: ms(r.TimeRangeLowerBound), BeforeMs: ms(r.TimeRangeUpperBound)}
 	var broken violations

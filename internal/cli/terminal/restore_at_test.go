@@ -1,0 +1,57 @@
+package terminal
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
+	const latest = 0
+	table := func(name, cluster string, first, last second) timeline {
+		return timeline{TableName: name, Cluster: cluster, Own: cluster == "ours", CreationDateTime: float64(first - 10), Windows: []window{{first, last}}}
+	}
+	ended := func(t timeline) timeline {
+		t.Ended = true
+		return t
+	}
+	players, guilds, old := table("players", "ours", 100, 9000), table("guilds", "ours", 500, 8990), ended(table("old", "ours", 100, 200))
+	staging, lost := table("players", "staging", 50, 9050), table("players", "lost", 50, 300)
+	for _, c := range []struct {
+		at        second
+		timelines []timeline
+		want      string
+	}{
+		{latest, []timeline{players, guilds, old, staging}, "8990 ours [guilds players] lacking []"},
+		{latest, []timeline{ended(players), ended(guilds)}, "8990 ours [guilds players] lacking []"},
+		{latest, []timeline{players, table("stuck", "ours", 100, 200)}, "stuck can be restored only up to"},
+		{latest, []timeline{lost, staging}, "9050 staging [players] lacking []"},
+		{latest, []timeline{{TableName: "players", Cluster: "ours", Own: true}, staging}, "no time can be restored yet"},
+		{150, []timeline{players, guilds, old, staging}, "150 ours [old players] lacking []"},
+		{495, []timeline{players, guilds, old}, "495 ours [players] lacking [guilds]"},
+		{8995, []timeline{players, guilds}, "8995 ours [players] lacking [guilds]"},
+		{9010, []timeline{players, staging}, "no table can be restored to"},
+		{60, []timeline{players, lost}, "60 lost [players] lacking []"},
+		{60, []timeline{lost, staging}, "--from-cluster: lost, staging"},
+		{60, nil, "no history"},
+	} {
+		timelines, err := ofOneCluster(c.timelines, c.at)
+		at := c.at
+		if err == nil && at == latest {
+			at, err = latestOfAll(timelines)
+		}
+		got := fmt.Sprint(err)
+		if err == nil {
+			plan, names := planSecond(timelines, at, ""), []string{}
+			for _, table := range plan.tables {
+				names = append(names, table.name)
+			}
+			got = fmt.Sprintf("%d %s %v lacking %v", at, plan.tables[0].in["SourceCluster"], names, slices.Sorted(maps.Keys(plan.missing)))
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("at %d: got %q, want %q", c.at, got, c.want)
+		}
+	}
+}

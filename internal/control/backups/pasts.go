@@ -1,0 +1,120 @@
+package backups
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/backup/shipped"
+	"heatsink/internal/rpc/wire"
+)
+
+// A past is what one cluster has shipped, by the names of its tables. It never changes.
+type past struct {
+	manifest *wire.ShippingManifest
+	byName   map[string][]*wire.ShippedTable // the oldest first
+	own      bool
+}
+
+func pastOf(manifest *wire.ShippingManifest, own bool) *past {
+	p := &past{manifest, map[string][]*wire.ShippedTable{}, own}
+	for _, t := range manifest.GetTables() {
+		p.byName[t.Table.GetName()] = append(p.byName[t.Table.GetName()], t)
+	}
+	for _, tables := range p.byName {
+		slices.SortFunc(tables, func(a, b *wire.ShippedTable) int { return cmp.Compare(a.Table.GetCreatedMs(), b.Table.GetCreatedMs()) })
+	}
+	return p
+}
+
+// isOf reports whether the cluster has, or has had, that line.
+func (p *past) isOf(line uint64) bool {
+	return line != 0 && p.manifest.GetLine() == line || slices.ContainsFunc(p.manifest.GetAncestors(), func(a *wire.Ancestor) bool { return a.Line == line })
+}
+
+// windowsOf returns the times to which a table may be restored. The period counts back from the latest of them and not
+// from now, so that no clock can hide what the store still has of a cluster that was lost long ago.
+func windowsOf(t *wire.ShippedTable) (windows []*wire.Timeline_Window) {
+	const day = 24 * 60 * 60
+	stored, earliest := shipped.Windows(t), int64(0)
+	if days := int64(t.Table.GetRecoveryDays()); days > 0 && len(stored) > 0 {
+		earliest = stored[len(stored)-1].To - days*day
+	}
+	slices.SortFunc(stored, func(a, b shipped.Window) int { return cmp.Compare(a.From, b.From) })
+	for _, w := range stored {
+		switch n := len(windows); {
+		case w.To < earliest:
+		case n > 0 && w.From <= windows[n-1].LastS+1:
+			windows[n-1].LastS = max(windows[n-1].LastS, w.To)
+		default:
+			windows = append(windows, &wire.Timeline_Window{FirstS: max(w.From, earliest), LastS: w.To})
+		}
+	}
+	return windows
+}
+
+// A pastCache keeps the manifests that were last read. One lists all of a cluster's tables, and restore-all asks about each of those.
+type pastCache struct {
+	reading singleflight.Group
+
+	mu     sync.Mutex
+	own    *past
+	stored storedPasts
+}
+
+type storedPasts struct {
+	rounds map[uint64][]uint64 // that the store had just before they were read
+	pasts  []*past
+}
+
+// ofOwn takes this cluster's latest manifest, which may be nil.
+func (c *pastCache) ofOwn(manifest *wire.ShippingManifest) *past {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.own == nil || c.own.manifest != manifest {
+		c.own = pastOf(manifest, true)
+	}
+	return c.own
+}
+
+// ofOthers returns those of the other clusters that ship to the store, or once did. With archive.ErrDamaged it returns those that can be read.
+func (c *pastCache) ofOthers(ctx context.Context, store *shipped.Store, own *past) ([]*past, error) {
+	found, err, _ := c.reading.Do("", func() (any, error) { return c.read(ctx, store) })
+	return slices.DeleteFunc(slices.Clone(found.([]*past)), func(p *past) bool {
+		return p.manifest.Line == own.manifest.GetLine() || slices.ContainsFunc(own.manifest.GetAncestors(), func(a *wire.Ancestor) bool {
+			return a.Line == p.manifest.Line && a.Round >= p.manifest.Round
+		})
+	}), err
+}
+
+func (c *pastCache) read(ctx context.Context, store *shipped.Store) (pasts []*past, _ error) {
+	rounds, err := store.Rounds(ctx)
+	c.mu.Lock()
+	last := c.stored
+	c.mu.Unlock()
+	if err != nil {
+		return nil, err
+	} else if maps.EqualFunc(rounds, last.rounds, slices.Equal) {
+		return last.pasts, nil
+	}
+	heads, err := store.Heads(ctx)
+	if err != nil && !errors.Is(err, archive.ErrDamaged) {
+		return nil, err
+	}
+	whole := err == nil
+	for _, head := range heads {
+		pasts, whole = append(pasts, pastOf(head, false)), whole && len(rounds[head.Line]) > 0 && head.Round >= rounds[head.Line][0]
+	}
+	if whole { // otherwise a good copy may be put back
+		c.mu.Lock()
+		c.stored = storedPasts{rounds, pasts}
+		c.mu.Unlock()
+	}
+	return pasts, err
+}
