@@ -198,7 +198,7 @@ func TestTablesAreRestoredToAnySecondOfSplitsCrashesAndAnOutageOfTheStore(t *tes
 	old.turnOnRecovery(tradedTables...) // so the first copies are made amid transactions
 	first := old.nextSecond()
 
-	split := func(table string, at uint64) {
+	split := func(table string, at client.Hash) {
 		old.await("the table has split", func() bool { return old.operator.Split(old.ctx, table, at) == nil })
 	}
 	restart := func(node int) {

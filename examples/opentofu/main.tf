@@ -32,6 +32,11 @@ resource "aws_dynamodb_table" "matches" {
   stream_enabled   = true
   stream_view_type = var.event ? "NEW_AND_OLD_IMAGES" : "KEYS_ONLY"
 
+  point_in_time_recovery {
+    enabled                 = true
+    recovery_period_in_days = var.event ? 35 : 7
+  }
+
   attribute {
     name = "cup"
     type = "S"
