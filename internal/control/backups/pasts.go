@@ -73,7 +73,7 @@ type storedPasts struct {
 	pasts  []*past
 }
 
-// ofOwn takes this cluster's latest manifest, which may be nil.
+// ofOwn takes this cluster's latest manifest.
 func (c *pastCache) ofOwn(manifest *wire.ShippingManifest) *past {
 	c.mu.Lock()
 	defer c.mu.Unlock()

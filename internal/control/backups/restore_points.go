@@ -25,8 +25,9 @@ const namesInPage = 1000
 
 // Pasts answers the calls that ask to which times tables can be restored. It is safe for concurrent use.
 type Pasts struct {
-	m     *Manager
-	cache pastCache
+	m       *Manager
+	shipper *Shipper
+	cache   pastCache
 }
 
 // ListTimelines returns a page of them.
@@ -35,12 +36,16 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 	if ps.m.store == nil {
 		return list, nil
 	}
-	pasts := []*past{ps.cache.ofOwn(ps.m.Shipped())}
+	own, err := ps.own(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pasts := []*past{own}
 	if !request.OnlyOwn {
 		// With one of the others missing, a caller might take the next for the only one. But that is no reason to hide our own.
-		if others, err := ps.others(ctx, pasts[0]); err == nil {
+		if others, err := ps.others(ctx, own); err == nil {
 			pasts = append(pasts, others...)
-		} else if len(pasts[0].byName) == 0 || !errors.Is(err, archive.ErrDamaged) {
+		} else if len(own.byName) == 0 || !errors.Is(err, archive.ErrDamaged) {
 			return nil, storeFailure(err)
 		}
 	}
@@ -71,6 +76,23 @@ func namesAfter(pasts []*past, after string) (names []string) {
 	return slices.Compact(names)
 }
 
+// own returns this cluster's past. It needs the store only for a few seconds after an election.
+func (ps *Pasts) own(ctx context.Context) (*past, error) {
+	manifest, line := ps.shipper.Manifest(), uint64(0)
+	if manifest != nil {
+		return ps.cache.ofOwn(manifest), nil
+	}
+	err := ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		line, _ = c.Shipping.Line()
+		return nil
+	})
+	if err == nil && line != 0 {
+		manifest, err = shipped.In(ps.m.store.Archive).Latest(ctx, line)
+		err = storeFailure(err)
+	}
+	return pastOf(manifest, true), err
+}
+
 func (ps *Pasts) others(ctx context.Context, own *past) ([]*past, error) {
 	others, err := ps.cache.ofOthers(ctx, shipped.In(ps.m.store.Archive), own)
 	if err == nil && len(others) == 0 && own.manifest == nil {
@@ -84,8 +106,12 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	if ps.m.store == nil {
 		return nil, status.Error(codes.Unimplemented, noStore)
 	}
-	q := pointQuery{wanted: wanted, own: ps.cache.ofOwn(ps.m.Shipped())}
-	err := ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) (err error) {
+	own, err := ps.own(ctx)
+	if err != nil {
+		return nil, err
+	}
+	q := pointQuery{wanted: wanted, own: own}
+	err = ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) (err error) {
 		q.present, err = c.DescribeTable(wanted.Table)
 		return err
 	})
@@ -103,7 +129,6 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	// As in DynamoDB, the settings are the latest, and only the items are of that second.
 	backup, table := base.CloneVT(), found.table.Table.CloneVT()
 	table.Items, table.Bytes, table.IndexCounts = base.Table.Items, max(base.Table.Bytes, table.ItemBytes()), nil
-	table.GlobalIndexes = slices.DeleteFunc(table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
 	backup.Table, backup.CreatedMs, backup.HasRequestIds = table, found.second*1000, true
 	backup.Point = &wire.RestorePoint{
 		Table: table.Name, TableId: table.Id, Line: found.past.manifest.Line, AtS: found.second, LastLink: stretch.Last, AfterLink: stretch.After,
