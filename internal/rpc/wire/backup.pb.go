@@ -573,10 +573,11 @@ const file_backup_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x06R\x04last2\x8a\x01\n" +
+	"\x04last\x18\x05 \x01(\x06R\x04last2\xc7\x01\n" +
 	"\vBackupAgent\x12@\n" +
 	"\x06Export\x12\x1a.heatsink.v1.ExportRequest\x1a\x1a.heatsink.v1.BackupSegment\x129\n" +
-	"\x04Load\x12\x18.heatsink.v1.LoadRequest\x1a\x17.heatsink.v1.LoadResultB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x04Load\x12\x18.heatsink.v1.LoadRequest\x1a\x17.heatsink.v1.LoadResult\x12;\n" +
+	"\x04Ship\x12\x18.heatsink.v1.ShipRequest\x1a\x19.heatsink.v1.ShipResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -602,6 +603,8 @@ var file_backup_proto_goTypes = []any{
 	(*Cut)(nil),            // 7: heatsink.v1.Cut
 	(*ShippedSection)(nil), // 8: heatsink.v1.ShippedSection
 	(*Dedup)(nil),          // 9: heatsink.v1.Dedup
+	(*ShipRequest)(nil),    // 10: heatsink.v1.ShipRequest
+	(*ShipResponse)(nil),   // 11: heatsink.v1.ShipResponse
 }
 var file_backup_proto_depIdxs = []int32{
 	7,  // 0: heatsink.v1.ExportRequest.cut:type_name -> heatsink.v1.Cut
@@ -615,10 +618,12 @@ var file_backup_proto_depIdxs = []int32{
 	9,  // 8: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
 	0,  // 9: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
 	1,  // 10: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
-	5,  // 11: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
-	3,  // 12: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
+	10, // 11: heatsink.v1.BackupAgent.Ship:input_type -> heatsink.v1.ShipRequest
+	5,  // 12: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
+	3,  // 13: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
+	11, // 14: heatsink.v1.BackupAgent.Ship:output_type -> heatsink.v1.ShipResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
