@@ -65,7 +65,7 @@ func (s *Shipper) Manifest() *wire.ShippingManifest {
 // NewShipper takes the time between rounds, and a clock in Unix milliseconds.
 func NewShipper(m *Manager, every time.Duration, date func() int64) *Shipper {
 	s := &Shipper{m: m, every: every, date: date, wake: make(chan struct{}, 1), soundAt: time.Now()}
-	if m.store != nil {
+	if m.Pasts.shipper = s; m.store != nil {
 		s.store = shipped.In(m.store.Archive)
 	}
 	s.bases = &baseMaker{

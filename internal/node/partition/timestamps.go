@@ -44,6 +44,9 @@ func stampWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 		}
 		row := &wire.HistoryRow{Hash: it.Hash, Key: it.Key, Records: it.Change.Records, Patches: it.Change.Patches}
 		row.Item = imageOf(decodeRow(it.Change.Row).item, imagesOf(st.History) != wire.Images_NO_IMAGES)
+		if st.History.Shipping != nil {
+			row.Ids = idsOf(it)
+		}
 		if it.Unlock {
 			row.CommitUs = it.AfterUs
 		} else if st.TimestampUs >= first {

@@ -6,9 +6,6 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// maxRecoveryDays is the longest period of point-in-time recovery, and the default, as in DynamoDB.
-const maxRecoveryDays = 35
-
 // UpdateContinuousBackups is the call of that name.
 type UpdateContinuousBackups struct {
 	OnTable
@@ -22,7 +19,7 @@ type UpdateContinuousBackups struct {
 func (r *UpdateContinuousBackups) Days() (uint32, error) {
 	const path = "pointInTimeRecoverySpecification"
 	var broken violations
-	wanted, days := r.PointInTimeRecoverySpecification, int64(maxRecoveryDays)
+	wanted, days := r.PointInTimeRecoverySpecification, int64(wire.MaxRecoveryDays)
 	if wanted == nil {
 		broken.missing(path)
 		return 0, broken.err()
@@ -32,7 +29,7 @@ func (r *UpdateContinuousBackups) Days() (uint32, error) {
 	}
 	if wanted.RecoveryPeriodInDays != nil {
 		days = *wanted.RecoveryPeriodInDays
-		broken.between(path+".recoveryPeriodInDays", days, 1, maxRecoveryDays)
+		broken.between(path+".recoveryPeriodInDays", days, 1, wire.MaxRecoveryDays)
 	}
 	switch err := broken.err(); {
 	case err != nil:
