@@ -58,8 +58,8 @@ func (s site) awaitRestorable(at time.Time, tables ...string) {
 	}
 }
 
-// clockError is how far the date of a write may be from the test's own clock. Nodes date writes by what they have heard of each other's.
-const clockError = 250 * time.Millisecond
+// clockError is how far the date of a write may be from the test's own clock, which is the nodes' too. Dates are in whole milliseconds.
+const clockError = 10 * time.Millisecond
 
 // nextSecond returns one that is after all writes so far, once all later ones will be after it.
 func (s site) nextSecond() time.Time {

@@ -47,8 +47,13 @@ type timelinePage struct {
 
 func (a *Access) timelinesOf(ctx context.Context, table string) ([]timeline, error) {
 	var page timelinePage
-	err := a.call(ctx, client.Operator+"DescribeTimelines", object{"TableName": table}, &page)
-	return page.Timelines, err
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := a.client.Call(ctx, client.Operator+"DescribeTimelines", object{"TableName": table}, &page)
+	if client.IsType(err, "UnknownOperationException") { // the router is of release 0.4, so nothing has been shipped
+		return nil, nil
+	}
+	return page.Timelines, a.advise(err)
 }
 
 // allTimelines returns them in the order of their names.

@@ -212,7 +212,7 @@ func (b *Backups) Finish(done *wire.BackupJob) {
 			meta.TtlAttribute, meta.DeletionProtection = was.TtlAttribute, meta.DeletionProtection || was.DeletionProtection
 			b.streams.restore(t, meta, was)
 			if was.GetRecoveryDays() > 0 {
-				meta.RecoveryDays = cmp.Or(meta.RecoveryDays, was.RecoveryDays)
+				meta.RecoveryDays, b.out.jobsChanged = cmp.Or(meta.RecoveryDays, was.RecoveryDays), true
 			}
 		}
 		meta.Restore.Stage, meta.Restore.Source = wire.Restore_OPENING, nil

@@ -13,6 +13,9 @@ const (
 	// The date that has surely passed stands still while every machine is off. Clocks that are further ahead of it than this are taken for wild,
 	// and a date then leads it by only so much.
 	longestOutage, wildLead = 180 * 24 * time.Hour, 24 * time.Hour
+	// The other members' clocks seem slow by however long their reports took. So a leader's own counts if it is at most this far ahead of
+	// the group's. Otherwise a restore could hold a write that was sent after its second, though every clock is right.
+	lateReport = 2 * time.Second
 	// A timestamp must fit the 16 digits of a sequence number, and have room to count on.
 	latestDateUs, latestTimestampUs = 9e15, 9.9e15
 	// tickGap bounds what readers can make a partition log. A record that waits for a tick must still be read within a tenth of a second.
@@ -38,6 +41,9 @@ func date(g *group, commands ...*wire.Command) {
 // One is therefore held near a date that has surely passed, if that is known.
 func dateOf(h *host, desc *wire.Descriptor) uint64 {
 	ms, passed := h.wallClock(desc), h.passedDate(desc)
+	if own := h.cfg.Env.WallClock(h.cfg.Self.Address); ms < own && own <= ms+lateReport.Milliseconds() {
+		ms = own
+	}
 	if passed != 0 && ms > passed+longestOutage.Milliseconds() {
 		ms = passed + wildLead.Milliseconds()
 	}

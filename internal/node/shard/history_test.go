@@ -187,6 +187,19 @@ func TestRecordsHaveTheRightDateAfterEveryMachineHasBeenOffForAWeek(t *testing.T
 	}
 }
 
+func TestAWriteIsNotDatedEarlyBecauseTheOthersReportsCameLate(t *testing.T) {
+	const wall = 1_000_000
+	for lag, want := range map[int64]int64{500: wall, 60_000: wall - 60_000} { // the second is no delay: the leader's clock is fast
+		st := newStage(t, "a", "b", "c")
+		st.keepHistory(time.Hour, 0)
+		st.actors["a"].clocks = map[string]int64{"a": wall, "b": wall - lag, "c": wall - lag}
+		st.write(1)
+		if _, records := st.filed(0); int64(records[0].TimestampUs/1000) != want {
+			t.Errorf("with the others %d ms behind, its timestamp is %d", lag, records[0].TimestampUs)
+		}
+	}
+}
+
 func TestAMovedReplicaHasTheRowsAndMarksAndLeavesNoneBehind(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d")
 	st.keepHistory(time.Hour, 0)
