@@ -115,6 +115,7 @@ func checkTarget(scope dynamo.Scope, target *request.RestoreTarget) error {
 
 // fitTarget works out the new table's settings from the old one's.
 func fitTarget(restore *wire.RestoreRequest, target *request.RestoreTarget, old *wire.Table) (err error) {
+	restore.Encrypted = target.SSESpecificationOverride.Change(old.Encrypted)
 	if restore.Billing, err = target.Billing(old.Billing); err != nil {
 		return err
 	}
