@@ -9,16 +9,16 @@ import (
 	"time"
 )
 
-// idle makes on-demand tables, and prints what the nodes then use. It runs only if it is named.
-func idle(m manifest) {
+// idle makes tables, and prints what the nodes then use. It runs only if it is named.
+func idle(m manifest, billing string) {
 	const tables, makers = 3000, 30
 	_, leans := connect(m)
 	var making sync.WaitGroup
 	for maker := range makers {
 		making.Go(func() {
 			for i := maker; i < tables; i += makers {
-				_, err := leans[0].post("DynamoDB_20120810.CreateTable", fmt.Sprintf(`{"TableName":"idle%d","BillingMode":"PAY_PER_REQUEST",`+
-					`"KeySchema":[{"AttributeName":"pk","KeyType":"HASH"}],"AttributeDefinitions":[{"AttributeName":"pk","AttributeType":"S"}]}`, i))
+				_, err := leans[0].post("DynamoDB_20120810.CreateTable", fmt.Sprintf(`{"TableName":"idle%d",%s,`+
+					`"KeySchema":[{"AttributeName":"pk","KeyType":"HASH"}],"AttributeDefinitions":[{"AttributeName":"pk","AttributeType":"S"}]}`, i, billing))
 				must(err)
 			}
 		})

@@ -86,7 +86,10 @@ func main() {
 	var m manifest
 	must(json.Unmarshal(text, &m))
 	if slices.Contains(os.Args[2:], "idle") {
-		idle(m)
+		idle(m, `"BillingMode":"PAY_PER_REQUEST"`)
+	}
+	if slices.Contains(os.Args[2:], "idle-provisioned") {
+		idle(m, `"ProvisionedThroughput":{"ReadCapacityUnits":2000,"WriteCapacityUnits":2000}`)
 	}
 	for _, r := range rows {
 		if len(os.Args) == 2 || slices.Contains(os.Args[2:], r.name) {
