@@ -28,7 +28,8 @@ const (
 )
 
 var (
-	errNoStore  = status.Error(codes.InvalidArgument, noStore)
+	// ErrNoStore answers whatever needs a store.
+	ErrNoStore  = status.Error(codes.InvalidArgument, noStore)
 	errNotFound = status.Error(codes.NotFound, "there is no such backup")
 )
 
@@ -69,7 +70,7 @@ func (m *Manager) change(ctx context.Context, f func(*controller.Controller, tim
 // Create starts a backup.
 func (m *Manager) Create(ctx context.Context, origin *wire.Origin, wallMs int64, request *wire.NewBackup) (backup *wire.Backup, err error) {
 	if m.store == nil {
-		return nil, errNoStore
+		return nil, ErrNoStore
 	}
 	var made *wire.BackupName // by an earlier attempt
 	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
@@ -298,7 +299,13 @@ func (m *Manager) restorable(ctx context.Context, request *wire.RestoreRequest) 
 	if r := request.Rejection; r != nil {
 		return nil, status.Error(codes.Code(r.Code), r.Message)
 	}
-	backup, err := m.Describe(ctx, request.Backup)
+	var backup *wire.Backup
+	var err error
+	if request.Point != nil {
+		backup, err = m.Pasts.FindRestorePoint(ctx, request.Point)
+	} else {
+		backup, err = m.Describe(ctx, request.Backup)
+	}
 	switch {
 	case err != nil:
 		return nil, err

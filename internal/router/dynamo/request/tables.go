@@ -103,6 +103,8 @@ type (
 		MaxReadRequestUnits  *int64 `json:",omitempty"`
 		MaxWriteRequestUnits *int64 `json:",omitempty"`
 	}
+	// WarmThroughput is what a table or a global index is to have partitions for before its load comes.
+	WarmThroughput struct{ ReadUnitsPerSecond, WriteUnitsPerSecond *int64 }
 	// A TimeToLiveSpecification turns expiry on or off.
 	TimeToLiveSpecification struct {
 		AttributeName string
@@ -136,15 +138,26 @@ type settings struct {
 	BillingMode               string
 	ProvisionedThroughput     *ProvisionedThroughput
 	OnDemandThroughput        *OnDemandThroughput
+	WarmThroughput            *WarmThroughput
 	DeletionProtectionEnabled *bool
 	StreamSpecification       *StreamSpecification
+	SSESpecification          *SSESpecification
 
-	// Tools send these even to say that they want none of it.
-	SSESpecification struct {
-		Enabled                 bool
-		SSEType, KMSMasterKeyId string
+	TableClass string // tools send it even to ask for the usual one
+}
+
+// An SSESpecification asks for encryption at rest. Control knows whether the cluster has that.
+type SSESpecification struct {
+	Enabled                 bool
+	SSEType, KMSMasterKeyId string
+}
+
+// Change returns whether a table is to be shown as encrypted, or nil if that is to stay as it is.
+func (s *SSESpecification) Change(was bool) *bool {
+	if s == nil || !s.Enabled && !was { // tools send it even to ask for none, which needs no level
+		return nil
 	}
-	TableClass string
+	return &s.Enabled
 }
 
 func (s *settings) constrain(broken *violations) {
@@ -152,7 +165,33 @@ func (s *settings) constrain(broken *violations) {
 		broken.enum("BillingMode", s.BillingMode, []string{Provisioned, PayPerRequest})
 	}
 	s.ProvisionedThroughput.constrain(broken, "")
+	if sse := s.SSESpecification; sse != nil && sse.SSEType != "" {
+		broken.enum("sSESpecification.sSEType", sse.SSEType, []string{"AES256", "KMS"})
+	}
+	s.WarmThroughput.constrain(broken, "")
 	s.StreamSpecification.constrain(broken)
+}
+
+func (t *WarmThroughput) constrain(broken *violations, path string) {
+	if t == nil {
+		return
+	}
+	if t.ReadUnitsPerSecond == nil && t.WriteUnitsPerSecond == nil {
+		broken.missing(path + "warmThroughput.readUnitsPerSecond")
+	}
+	broken.between(path+"warmThroughput.readUnitsPerSecond", *cmp.Or(t.ReadUnitsPerSecond, new(int64(1))), 1, math.MaxInt64)
+	broken.between(path+"warmThroughput.writeUnitsPerSecond", *cmp.Or(t.WriteUnitsPerSecond, new(int64(1))), 1, math.MaxInt64)
+}
+
+// over returns the warm throughput that follows an old one. Unlike DynamoDB's it may be lower, so that partitions can merge after an event.
+func (t *WarmThroughput) over(old *wire.Throughput) *wire.Throughput {
+	if t == nil {
+		return old
+	}
+	return &wire.Throughput{
+		Reads:  uint64(*cmp.Or(t.ReadUnitsPerSecond, new(int64(old.GetReads())))),
+		Writes: uint64(*cmp.Or(t.WriteUnitsPerSecond, new(int64(old.GetWrites())))),
+	}
 }
 
 func (t *ProvisionedThroughput) constrain(broken *violations, path string) {
@@ -163,9 +202,11 @@ func (t *ProvisionedThroughput) constrain(broken *violations, path string) {
 }
 
 func (s *settings) supported() error {
-	switch {
-	case s.SSESpecification.Enabled || s.SSESpecification.SSEType != "" || s.SSESpecification.KMSMasterKeyId != "":
-		return Unsupported("encryption at rest (SSESpecification)")
+	switch sse := cmp.Or(s.SSESpecification, new(SSESpecification)); {
+	case sse.KMSMasterKeyId != "": // its owner would count on that key's being revoked
+		return Unsupported("encryption under a key of the table's own (KMSMasterKeyId in SSESpecification)")
+	case sse.SSEType != "" && !sse.Enabled:
+		return item.BadParameter("SSEType can not be specified if Enabled is false")
 	case s.TableClass != "" && s.TableClass != "STANDARD":
 		return Unsupported("the TableClass " + s.TableClass)
 	}
@@ -180,10 +221,12 @@ func (s *settings) billing(old *wire.Billing) (*wire.Billing, error) {
 	switch t := s.ProvisionedThroughput; {
 	case s.OnDemandThroughput != nil:
 		return nil, item.BadParameter("OnDemandThroughput can only be specified when BillingMode is PAY_PER_REQUEST")
+	case t == nil && s.BillingMode == "" && s.WarmThroughput != nil && old != nil:
+		return &wire.Billing{ReadUnits: old.ReadUnits, WriteUnits: old.WriteUnits, Warm: s.WarmThroughput.over(old.Warm)}, nil
 	case t == nil:
 		return nil, item.BadParameter("ReadCapacityUnits and WriteCapacityUnits must both be specified when BillingMode is PROVISIONED")
 	default:
-		return &wire.Billing{ReadUnits: uint64(t.ReadCapacityUnits), WriteUnits: uint64(t.WriteCapacityUnits)}, nil
+		return &wire.Billing{ReadUnits: uint64(t.ReadCapacityUnits), WriteUnits: uint64(t.WriteCapacityUnits), Warm: s.WarmThroughput.over(old.GetWarm())}, nil
 	}
 }
 
@@ -191,7 +234,7 @@ func (s *settings) onDemand(old *wire.Billing) (*wire.Billing, error) {
 	if s.ProvisionedThroughput != nil {
 		return nil, item.BadParameter("Neither ReadCapacityUnits nor WriteCapacityUnits can be specified when BillingMode is PAY_PER_REQUEST")
 	}
-	billing := &wire.Billing{PayPerRequest: true}
+	billing := &wire.Billing{PayPerRequest: true, Warm: s.WarmThroughput.over(old.GetWarm())}
 	if old.GetPayPerRequest() {
 		billing.ReadUnits, billing.WriteUnits = old.ReadUnits, old.WriteUnits
 	}
@@ -244,6 +287,7 @@ func (r *CreateTable) Build() (*wire.Table, error) {
 		return nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
 	}
 	table := &wire.Table{Name: name, DeletionProtection: r.DeletionProtectionEnabled != nil && *r.DeletionProtectionEnabled}
+	table.Encrypted = r.SSESpecification != nil && r.SSESpecification.Enabled
 	if table.PartitionKey, table.SortKey, err = keysOf(r.KeySchema, r.AttributeDefinitions); err != nil {
 		return nil, err
 	}
@@ -330,22 +374,23 @@ func (r *UpdateTable) Check() error {
 		return err
 	}
 	if !r.changesBilling() && !r.changesMore() {
-		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, StreamSpecification, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
+		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, WarmThroughput, SSESpecification, StreamSpecification, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
 	}
 	return nil
 }
 
 func (r *UpdateTable) changesBilling() bool {
-	return r.BillingMode != "" || r.ProvisionedThroughput != nil || r.OnDemandThroughput != nil
+	return r.BillingMode != "" || r.ProvisionedThroughput != nil || r.OnDemandThroughput != nil || r.WarmThroughput != nil
 }
 
 func (r *UpdateTable) changesMore() bool {
-	return r.DeletionProtectionEnabled != nil || r.StreamSpecification != nil || len(r.GlobalSecondaryIndexUpdates) > 0
+	return r.DeletionProtectionEnabled != nil || r.SSESpecification != nil || r.StreamSpecification != nil || len(r.GlobalSecondaryIndexUpdates) > 0
 }
 
 // Build returns the change that is asked of the table.
 func (r *UpdateTable) Build(table *wire.Table) (_ *wire.TableUpdate, err error) {
 	update := &wire.TableUpdate{Name: table.Name, DeletionProtection: r.DeletionProtectionEnabled, Stream: r.StreamSpecification.change()}
+	update.Encrypted = r.SSESpecification.Change(table.Encrypted)
 	if r.changesBilling() {
 		update.BillingWas = table.Billing
 		if update.Billing, err = r.billing(table.Billing); err != nil {
@@ -353,7 +398,7 @@ func (r *UpdateTable) Build(table *wire.Table) (_ *wire.TableUpdate, err error) 
 		}
 	}
 	billing := cmp.Or(update.Billing, table.Billing)
-	if !r.changesMore() && !billing.PayPerRequest && billing.EqualVT(table.Billing) {
+	if !r.changesMore() && r.WarmThroughput == nil && !billing.PayPerRequest && billing.EqualVT(table.Billing) {
 		return nil, item.Invalidf("The provisioned throughput for the table will not change. The requested value equals the current value. "+
 			"Current ReadCapacityUnits provisioned for the table: %d. Current WriteCapacityUnits provisioned for the table: %d.", billing.ReadUnits, billing.WriteUnits)
 	}
