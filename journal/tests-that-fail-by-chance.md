@@ -64,3 +64,34 @@ On a terabyte the excess is two seconds' worth of moves, so only small disks sho
 
 The test was also weaker than it looked. In two of its first four runs it judged the disk by a figure of 3,108 bytes, from before the first move. It now waits until nothing has moved for 8 s.
 It then passed 24 runs of 24, half under the race detector, and ended 1.9 to 4.9 MB below the limit. Control leaves half a replica spare, which is about 2 MB.
+
+## Measuring every margin
+
+Repeating a test can't find a failure of one in a thousand, but its margin shows in twenty runs. [`experiments/margins`](../experiments/margins) rewrites, in a build overlay, each comparison that guards a `t.Error` or `t.Fatal`, so that it notes how close it came.
+
+```sh
+go run experiments/margins/instrument.go /tmp/overlay
+for i in $(seq 20); do MARGINS=/tmp/margins.$i go test -overlay /tmp/overlay/overlay.json -count=1 ./internal/node/store/ring; done
+experiments/margins/report.py 5 /tmp/margins.*
+```
+
+The machine had 32 cores and a load of 40 to 100. Unit tests under 0.3 s ran 15 times or more, and the other unit tests from once to about seven times. Most of those that use real time also ran under the race detector.
+Of the tests on real processes, the newest ran about ten times, and 37 that compare with a limit ran three times. The rest, the simulation and the store's search for failed calls were left out. Only the rebuild's test failed.
+Of 835 comparisons that were reached, 93 varied between runs. About 35 lay within five deviations of failing, and we looked at each:
+
+| kind | examples | verdict |
+|---|---|---|
+| A bound that the code can reach but not pass | A pause lasts at least its length. A router's preload, on a fake clock, takes 16 to 20 calls as goroutines happen to be batched, and may take 21 | Sure |
+| A check of coverage over Pebble's background work | `TestSeparatedValuesAgreeWithAMap` wants one rewrite of a blob file, and its poorest seed had 32 to 71 | Wide enough |
+| A limit on allocation | `TestNoBodyTakesManyTimesItsSize` allows 10 times, and took 5 to 8 in 13 runs | The narrowest that we left. Six of those runs took 8, which looks like a ceiling |
+| A false alarm | A controller's test seemed to vary from 0.55 to 2.95 s, against 3 | Those runs had different sets of tests. Compare only like runs |
+
+It doesn't see a wait that ends by a context or a `select`, a script's limits, or the checker's promises. Only repetition covers those.
+
+## Three suspects
+
+| test | what we found |
+|---|---|
+| `TestMergesUnderHeavyWritesRefuseNothing` | It passed 3 runs at full size on nine cores of its own, and 7 small ones on the loaded machine. **Huge pages are an unlikely cause of its one throttled write.** In those three runs a collapse took 9 ms at the median and up to 50, which looked guilty. But in a small C program, where collapses took up to 20 ms, a thread that kept touching the page waited only 1.1 to 1.3 ms at the median, and 5 at most. The cause is still unknown. |
+| `TestANodeThatIsStuckInItsDiskIsGivenUp` | It passed 15 runs on the loaded machine, 7 of them at full size. |
+| `TestACrowdOfHotIndexKeysCostsOnlyItself` | Only `.ci/explore` runs it, so it can't block a change. We didn't run it. |
