@@ -160,6 +160,9 @@ func (h *historyWatch) filing(key, value []byte) {
 	e.rows[at] = &filedRow{bytes.Clone(value), all[0].TimestampUs, h.logged[string(slices.Concat(row.Key, row.Patches, row.Item))], 0}
 	h.bytes += int64(len(key) + len(value))
 	w.counts["rows filed"]++
+	if len(row.Key) == 0 { // it has only request IDs
+		return
+	}
 	for homes, clock := range e.reported {
 		if homes.Contains(at.Home) && all[0].TimestampUs <= clock {
 			w.breach(ClocksHold, "a record is filed at %v", all[0].Position)

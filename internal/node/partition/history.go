@@ -80,8 +80,11 @@ func fileRow(w store.Writer, st *wire.PartitionState, row *wire.HistoryRow) {
 	h, firstUs := st.History, st.TimestampUs+1
 	st.TimestampUs += uint64(row.Records)
 	h.LatestUs = st.TimestampUs
-	key := run{st.Desc.Table, homeOf(row.Hash, st.Desc.Range(), max(h.Shards, 1)), h.Era}.key(st.TimestampUs)
-	volume := volumeOfRow(st, firstUs)
+	r := run{st.Desc.Table, homeOf(row.Hash, st.Desc.Range(), max(h.Shards, 1)), h.Era}
+	if len(row.Key) == 0 {
+		r.era = idsEra
+	}
+	key, volume := r.key(st.TimestampUs), volumeOfRow(st, firstUs)
 	if volume.Bytes += int64(len(key) + row.SizeVT()); h.Shipping != nil {
 		volume.LastUs = st.TimestampUs
 	}

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"iter"
+	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -13,6 +14,15 @@ import (
 
 // A row that is to be shipped carries the records of its writes, so that a table which is restored to a time can tell their retries.
 // A row's ids are one log entry's records, as a packer writes them, after their length. So several rows' can be joined end to end.
+//
+// A write that changes nothing has a record too, or a late copy of it could take effect. Its row has only its hash and its ids, and so reads as the
+// deletion of an item that can't exist. Such rows are in an era of their own, where no stream's reader meets them or is told that they are gone.
+const idsEra = math.MaxUint64
+
+// filesIDs reports whether one item's command needs a row even if it changes nothing.
+func filesIDs(st *wire.PartitionState, cmd *wire.WriteCommand) bool {
+	return st.History.GetShipping() != nil && (len(cmd.RequestId) > 0 && !cmd.Bar || len(cmd.Records) > 0)
+}
 
 // idsOf takes one item's command.
 func idsOf(cmd *wire.WriteCommand) []byte {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/store"
@@ -226,28 +227,47 @@ func (b *batcher) readHomes(disk store.Reader, table uint64, at *wire.ShippingCu
 	if at.ThroughUs >= clockUs {
 		return 0, 0, true
 	}
-	home, throughUs = at.First, at.ThroughUs
-	for _, r := range runsIn(disk, table, at.Range()) { // a home's later eras have later timestamps
-		if r.home != home {
-			home, throughUs = r.home, at.ThroughUs
-		}
-		for more := true; more && throughUs < clockUs; {
-			more = false
-			disk.Scan(r.span(throughUs+1, clockUs), false, func(key, value []byte) bool {
-				if more = b.stopped || b.bytes >= b.limit; !more && len(value) > 0 {
-					_, throughUs = parseRowKey(key)
-					b.rows, b.bytes = append(b.rows, shippedRow(value, throughUs)), b.bytes+len(key)+len(value)
-				}
-				return !more
-			})
-			if more {
-				if b.flush(); b.stopped {
-					return home, throughUs, false
-				}
+	for runs := runsIn(disk, table, at.Range()); len(runs) > 0; {
+		n := sort.Search(len(runs), func(i int) bool { return runs[i].home > runs[0].home })
+		for throughUs = at.ThroughUs; ; {
+			if throughUs = b.fill(disk, runs[:n], throughUs, clockUs); throughUs == clockUs {
+				break
+			}
+			if b.flush(); b.stopped {
+				return runs[0].home, throughUs, false
 			}
 		}
+		runs = runs[n:]
 	}
 	return 0, 0, true
+}
+
+// fill adds all of one home's rows between two timestamps, and lowers the later until they fit. It returns that.
+func (b *batcher) fill(disk store.Reader, runs []run, afterUs, throughUs uint64) uint64 {
+	var rows []*wire.HistoryRow
+	for _, r := range runs { // whose timestamps may interleave
+		if afterUs == throughUs {
+			break
+		}
+		bytes := b.bytes
+		disk.Scan(r.span(afterUs+1, throughUs), false, func(key, value []byte) bool {
+			_, us := parseRowKey(key)
+			if b.stopped || bytes >= b.limit {
+				throughUs = us - 1
+				return false
+			}
+			if len(value) > 0 {
+				rows, bytes = append(rows, shippedRow(value, us)), bytes+len(key)+len(value)
+			}
+			return true
+		})
+	}
+	for _, row := range rows {
+		if row.TimestampUs <= throughUs {
+			b.rows, b.bytes = append(b.rows, row), b.bytes+row.SizeVT()
+		}
+	}
+	return throughUs
 }
 
 func shippedRow(value []byte, timestampUs uint64) *wire.HistoryRow {

@@ -128,7 +128,7 @@ func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64) *wire.
 		}
 		disk.Scan(r.span(0, throughUs), true, func(key, value []byte) bool {
 			_, lastUs := parseRowKey(key)
-			if trimmed := (&wire.TrimStep_Run{Home: r.home, Era: r.era, ThroughUs: lastUs}); len(value) > 0 {
+			if trimmed := (&wire.TrimStep_Run{Home: r.home, Era: r.era, ThroughUs: lastUs, Unmarked: r.era == idsEra}); len(value) > 0 {
 				step.Runs = append(step.Runs, trimmed)
 			} else if r.era == h.Era {
 				marks = append(marks, trimmed)

@@ -19,7 +19,7 @@ func NeedsDate(st *wire.PartitionState, cmd *wire.Command) bool {
 		return cmd.GetTick() != 0 || cmd.GetShip() != nil || Files(st) && cmd.GetSweep() != nil
 	}
 	for it := range write.Items {
-		if it.Change.GetRecords() > 0 || it.Lock != nil || len(it.Commitments) > 0 || it.AfterUs != 0 {
+		if it.Change.GetRecords() > 0 || filesIDs(st, it) || it.Lock != nil || len(it.Commitments) > 0 || it.AfterUs != 0 {
 			return true
 		}
 	}
@@ -39,11 +39,15 @@ func stampWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 		if it.Lock != nil {
 			it.Lock.TimestampUs = first
 		}
-		if it.Change.GetRecords() == 0 || !Files(st) {
+		changes := it.Change.GetRecords() > 0 && Files(st)
+		if !changes && !filesIDs(st, it) {
 			continue
 		}
-		row := &wire.HistoryRow{Hash: it.Hash, Key: it.Key, Records: it.Change.Records, Patches: it.Change.Patches}
-		row.Item = imageOf(decodeRow(it.Change.Row).item, imagesOf(st.History) != wire.Images_NO_IMAGES)
+		row := &wire.HistoryRow{Hash: it.Hash, Records: 1}
+		if changes {
+			row.Key, row.Records, row.Patches = it.Key, it.Change.Records, it.Change.Patches
+			row.Item = imageOf(decodeRow(it.Change.Row).item, imagesOf(st.History) != wire.Images_NO_IMAGES)
+		}
 		if st.History.Shipping != nil {
 			row.Ids = idsOf(it)
 		}
