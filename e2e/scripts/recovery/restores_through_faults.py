@@ -74,11 +74,12 @@ def run():
     past.stop(); recovery.reach(*tables)
     wrong = [f"{t} has a gap: {recovery.windows(t)}" for t in tables[:3] if not any(first <= began and ended <= last for first, last in recovery.windows(t))]
     log({t: recovery.windows(t) for t in tables})
-    seconds = random.sample(range(began + 1, ended), min(ended - began - 1, 36))
+    seconds = random.sample(range(began + 1, ended), min(ended - began - 1, 60))
     found += pmap(lambda second: (second, restored(recovery, second, tables)), seconds[4:], 8)
     assert not dead(c), dead(c)
+    cluster = recovery.timelines("plain")[0]["Cluster"]
     for n in c.argv: c.kill(n)
-    heir = Recovery(Site(backups=c.backups, cflags=QUICK))
+    heir = Recovery(Site(backups=c.backups, cflags=QUICK), cluster=cluster)
     found += pmap(lambda second: (second, restored(heir, second, tables)), seconds[:4])
     for second, items in found: wrong += past.wrong_at(second, items)
     log(dict(sorted(counts.items())))

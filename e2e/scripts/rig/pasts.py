@@ -15,8 +15,8 @@ def date(second): return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(second)
 
 
 class Recovery:
-    def __init__(s, c, key=(AK, SK)):
-        s.c, s.db = c, boto3.session.Session().client(
+    def __init__(s, c, key=(AK, SK), cluster=None):
+        s.c, s.cluster, s.db = c, cluster, boto3.session.Session().client(
             "dynamodb", endpoint_url="http://" + c.addr["r0"], region_name="local", aws_access_key_id=key[0], aws_secret_access_key=key[1],
             config=Config(retries=dict(mode="standard", max_attempts=15), max_pool_connections=32))
 
@@ -35,13 +35,16 @@ class Recovery:
         for t in tables: until(lambda: s.latest(t) >= second, 180, t + " is restorable")
         return max(second, *(s.windows(t)[-1][0] for t in tables))
 
-    def windows(s, table):
-        return sorted((w["First"], w["Last"]) for t in s.c.call("Heatsink.DescribeTimelines", _t=120, TableName=table)["Timelines"] for w in t["Windows"])
+    def timelines(s, table):
+        return [t for t in s.c.call("Heatsink.DescribeTimelines", _t=120, TableName=table)["Timelines"] if (t["Cluster"] == s.cluster if s.cluster else t["Own"])]
+
+    def windows(s, table): return sorted((w["First"], w["Last"]) for t in s.timelines(table) for w in t["Windows"])
 
     def begin(s, table, second, name, **more):
         def attempt():
             try: return s.db.restore_table_to_point_in_time(SourceTableName=table, TargetTableName=name, RestoreDateTime=second, **more)
             except ClientError as e:
+                if "Several clusters" in str(e) and s.cluster: return s.c.call("RestoreTableToPointInTime", SourceTableName=table, TargetTableName=name, RestoreDateTime=second, SourceCluster=s.cluster)
                 if e.response["Error"]["Code"] != "LimitExceededException" and "is missing" not in str(e): raise
         return until(attempt, 240, "a restore's turn")
 
