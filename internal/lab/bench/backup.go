@@ -61,24 +61,30 @@ func (r *rig) backUp(t *trial, table string, from time.Duration) script {
 
 // backUpOnce makes a backup and deletes it. It returns its size, or zero if the context ended first.
 func backUpOnce(ctx context.Context, c *client.Client, table string) (bytes int64, err error) {
-	var backup struct {
-		BackupDetails struct {
-			BackupArn, BackupStatus string
-			BackupSizeBytes         int64
-		}
-	}
-	calls, details := context.WithoutCancel(ctx), &backup.BackupDetails // so that none is left behind
-	if err := c.Call(calls, client.Dynamo+"CreateBackup", map[string]string{"TableName": table, "BackupName": "bench"}, &backup); err != nil {
+	backup, err := makeBackup(ctx, c, table)
+	if backup.BackupArn == "" {
 		return 0, err
 	}
-	which := map[string]string{"BackupArn": details.BackupArn}
+	if backup.BackupStatus == "AVAILABLE" {
+		bytes = backup.BackupSizeBytes
+	}
+	return bytes, errors.Join(err, c.Call(context.WithoutCancel(ctx), client.Dynamo+"DeleteBackup", map[string]string{"BackupArn": backup.BackupArn}, nil))
+}
+
+type backupDetails struct {
+	BackupArn, BackupStatus string
+	BackupSizeBytes         int64
+}
+
+// makeBackup returns once the backup is available, or the context has ended.
+func makeBackup(ctx context.Context, c *client.Client, table string) (backupDetails, error) {
+	var backup struct{ BackupDetails backupDetails }
+	calls, details := context.WithoutCancel(ctx), &backup.BackupDetails // so that none is left behind
+	err := c.Call(calls, client.Dynamo+"CreateBackup", map[string]string{"TableName": table, "BackupName": "bench"}, &backup)
 	for err == nil && details.BackupStatus != "AVAILABLE" && wait.For(ctx, backupPoll) {
-		err = c.Call(calls, client.Dynamo+"DescribeBackup", which, &struct{ BackupDescription any }{&backup})
+		err = c.Call(calls, client.Dynamo+"DescribeBackup", map[string]string{"BackupArn": details.BackupArn}, &struct{ BackupDescription any }{&backup})
 	}
-	if details.BackupStatus == "AVAILABLE" {
-		bytes = details.BackupSizeBytes
-	}
-	return bytes, errors.Join(err, c.Call(calls, client.Dynamo+"DeleteBackup", which, nil))
+	return *details, err
 }
 
 // checkBackups guards against a result that is good only because nothing was copied.

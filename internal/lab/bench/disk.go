@@ -43,7 +43,7 @@ type Disk struct {
 	Overwrite  float64  `group:"The data" help:"Overwrite so many times the data, and measure the second half of that." default:"1"`
 	Rate       float64  `help:"Ordinary requests a second, 70% of them strong reads." default:"2500"`
 	Crowd      float64  `help:"Requests a second that a tournament adds, on 300 keys." default:"5000"`
-	Parts      []string `help:"What to measure between the load and the last scan: ${enum}. A zone's loss needs six nodes." enum:"overwrite,reads,tournament,large,census,backup,refill,restart,zone" default:"overwrite,reads,tournament,large,census,backup,refill,restart"`
+	Parts      []string `help:"What to measure between the load and the last scan: ${enum}. A zone's loss needs six nodes." enum:"overwrite,reads,tournament,large,census,backup,backfill,restore,refill,restart,zone" default:"overwrite,reads,tournament,large,census,backup,refill,restart"`
 	Phases     `embed:""`
 	Flags      `embed:"" json:"-"`
 }
@@ -109,7 +109,8 @@ func (b *Disk) play(ctx context.Context, r *rig) error {
 		play func(context.Context) error
 	}{
 		{"overwrite", d.overwrite}, {"reads", d.read}, {"tournament", d.tournament}, {"large", d.large},
-		{"census", d.census}, {"backup", d.backup}, {"refill", d.refill}, {"restart", d.restart}, {zonePart, d.zone},
+		{"census", d.census}, {"backup", d.backup}, {backfillPart, d.backfill}, {restorePart, d.restore},
+		{"refill", d.refill}, {"restart", d.restart}, {zonePart, d.zone},
 	} {
 		if slices.Contains(b.Parts, part.name) {
 			if err := part.play(ctx); err != nil {
@@ -132,7 +133,7 @@ func (d *diskRun) newTrial(name string, duration time.Duration, streams ...load.
 
 // everywhere is a stream to all the keys but the tournament's, which has yet to be given its rate.
 func (d *diskRun) everywhere(reads float64) load.Stream {
-	return load.Stream{Name: ordinary, Tables: storedTables, Keys: sequence(storedHotKeys, d.keys()-storedHotKeys), Sizes: storedSizes, Reads: reads}
+	return load.Stream{Name: ordinary, Tables: storedTables, Keys: sequence(storedHotKeys, d.keys()-storedHotKeys), Sizes: storedSizes, Reads: reads, Boards: d.boards()}
 }
 
 func (d *diskRun) load(ctx context.Context) error {
@@ -151,7 +152,7 @@ func (d *diskRun) load(ctx context.Context) error {
 	group, filling := errgroup.WithContext(ctx)
 	for i := range d.tables {
 		group.Go(func() error {
-			return d.rig.fill(filling, &t.Plan, load.Stream{Table: i, Keys: sequence(0, d.keys()), Sizes: storedSizes})
+			return d.rig.fill(filling, &t.Plan, load.Stream{Table: i, Keys: sequence(0, d.keys()), Sizes: storedSizes, Boards: d.boards()})
 		})
 	}
 	if err := group.Wait(); err != nil {

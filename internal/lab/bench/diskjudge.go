@@ -18,7 +18,12 @@ const (
 	refillRate, refillRateLoaded = "refill_mb_s", "refill_loaded_mb_s"
 	restartTime, peakMemory      = "restart_s", "node_peak_mib"
 	zoneTime, zoneRate           = "zone_s", "zone_mb_s"
+	backfillTime, backfillRate   = "backfill_s", "backfill_per_s"
+	restoreTime, restoreRate     = "restore_s", "restore_mb_s"
 )
+
+// workTime is a fact of a trial whose disturbance takes as long as it needs.
+const workTime = "work, s"
 
 // diskRows are those facts in order, with the most or the least that each should be.
 var diskRows = []struct {
@@ -36,6 +41,10 @@ var diskRows = []struct {
 	{fact: largeServed, about: "Large writes served, a second"},
 	{fact: censusTime, about: "Seconds for a census"},
 	{fact: backupRate, about: "Backing up under traffic, MB a second"},
+	{fact: backfillTime, about: "Seconds to add an index under traffic"},
+	{fact: backfillRate, about: "The same in entries a second"},
+	{fact: restoreTime, about: "Seconds to restore a table and its index under traffic"},
+	{fact: restoreRate, about: "The same in MB a second"},
 	{fact: refillRateLoaded, about: "Refilling a node under traffic, MB a second"},
 	{fact: refillRate, about: "The whole refill, MB a second", least: 250},
 	{fact: restartTime, about: "Seconds to restart after a kill", most: 5},
@@ -87,8 +96,11 @@ func (b *Disk) judgeDisturbance(r *report.Report, calm, disturbed *trial) compar
 	measured := func(t *trial) samples { return t.of(ordinary).during(window{b.WarmUp, t.Plan.Duration}) }
 	name, before, during := disturbed.Name, measured(calm), measured(disturbed)
 	refused := checkServed(r, name+": no ordinary request is refused", during)
-	if name == zonePart {
-		during = during.during(disturbed.rebuilding())
+	if _, timed := disturbed.Facts[workTime]; timed {
+		during = during.during(disturbed.working())
+		if over := disturbed.working().To - disturbed.Plan.Duration; over > 0 {
+			r.Describe("The %v's work outlasted its traffic by %v s.", name, over.Seconds())
+		}
 	}
 	calmReads, reads := before.where(isRead).p99(), during.where(isRead).p99()
 	calmWrites, writes := before.where(isWrite).p99(), during.where(isWrite).p99()

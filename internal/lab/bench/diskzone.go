@@ -60,16 +60,10 @@ func (d *diskRun) rebuild(ctx context.Context, victims []*cluster.Member) error 
 		if err == nil {
 			err = d.awaitHealth(ctx)
 		}
-		t.Facts[zoneTime] = (clock.now() - t.FaultAt).Seconds()
+		t.Facts[workTime] = (clock.now() - t.FaultAt).Seconds()
 		return err
 	})
-	d.note(zoneTime, t.Facts[zoneTime])
-	d.note(zoneRate, mbForEach/t.Facts[zoneTime])
+	d.note(zoneTime, t.Facts[workTime])
+	d.note(zoneRate, mbForEach/t.Facts[workTime])
 	return err
-}
-
-// rebuilding returns the part of a trial of the zone's loss in which its replicas were being rebuilt.
-// Latencies count only then, or a quick rebuild would be flattered by the calm after it.
-func (t *trial) rebuilding() window {
-	return window{t.FaultAt, t.FaultAt + time.Duration(t.Facts[zoneTime]*float64(time.Second))}
 }

@@ -155,7 +155,7 @@ func (b *Index) playPart(ctx context.Context, r *rig, probe indexProbe, part str
 		return err
 	}
 	r.progress.say("comparing the index with its table")
-	if err := probe.awaitEqual(ctx); err != nil {
+	if err := awaitIndexEqual(ctx, probe.Client, probe.table()); err != nil {
 		return err
 	}
 	return r.deleteTables(ctx, t.Tables)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -114,12 +115,16 @@ func nodesHeapMB(ctx context.Context, r *rig) (sum float64) {
 	return sum
 }
 
-// awaitEqual compares all of the index with all of its table, once writes have stopped.
-func (p indexProbe) awaitEqual(ctx context.Context) error {
+// awaitIndexEqual compares all of the index with all of its table, once writes have stopped. If attributes are named, the index has only those.
+func awaitIndexEqual(ctx context.Context, c *client.Client, table string, attributes ...string) error {
 	for deadline := time.Now().Add(catchUpLimit); ; wait.For(ctx, time.Second) {
 		late := time.Now().After(deadline)
-		want, err := p.sumUp(ctx, map[string]any{"TableName": p.table(), "ConsistentRead": true})
-		got, failure := p.sumUp(ctx, map[string]any{"TableName": p.table(), "IndexName": byScore.Name})
+		items := map[string]any{"TableName": table, "ConsistentRead": true}
+		if attributes != nil {
+			items["ProjectionExpression"] = strings.Join(attributes, ", ")
+		}
+		want, err := sumUp(ctx, c, items)
+		got, failure := sumUp(ctx, c, map[string]any{"TableName": table, "IndexName": byScore.Name})
 		if err := cmp.Or(err, failure); err != nil || got == want {
 			return err
 		} else if late {
@@ -131,8 +136,8 @@ func (p indexProbe) awaitEqual(ctx context.Context) error {
 // A checksum doesn't depend on the order of its items.
 type checksum struct{ items, hashes uint64 }
 
-func (p indexProbe) sumUp(ctx context.Context, scan map[string]any) (sum checksum, err error) {
-	err = scanAll(ctx, p.Client, scan, func(item json.RawMessage) error {
+func sumUp(ctx context.Context, c *client.Client, scan map[string]any) (sum checksum, err error) {
+	err = scanAll(ctx, c, scan, func(item json.RawMessage) error {
 		sum = checksum{sum.items + 1, sum.hashes + xxhash.Sum64(item)}
 		return nil
 	})

@@ -99,7 +99,7 @@ func (p streamProbe) readBacklog(ctx context.Context, items int) error {
 	if err := cmp.Or(err, p.Insist(ctx, client.Dynamo+"UpdateTable", map[string]any{"TableName": p.table(), "ProvisionedThroughput": budgets}, nil)); err != nil {
 		return err
 	}
-	want, err := indexProbe(p).sumUp(ctx, map[string]any{"TableName": p.table(), "ConsistentRead": true})
+	want, err := sumUp(ctx, p.Client, map[string]any{"TableName": p.table(), "ConsistentRead": true})
 	if err == nil && (got != want || int(got.items) != items) {
 		err = fmt.Errorf("the stream's %d records differ from the table's %d items", got.items, want.items)
 	}
