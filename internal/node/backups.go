@@ -63,6 +63,7 @@ func (h backupHost) Snapshot(ctx context.Context, table uint64, hashes keyspace.
 }
 
 func (h backupHost) Load(ctx context.Context, table uint64, load *wire.LoadCommand) error {
+	h.node.background.Loading(h.node.now())
 	w, result := h.node.workerOf(table), make(chan error, 1)
 	w.inbox.post(func(now time.Duration) { w.shard.LoadItems(now, table, load, func(err error) { result <- err }) })
 	select {

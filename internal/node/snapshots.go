@@ -61,6 +61,19 @@ func newSnapshots(n *node) *snapshots {
 	return s
 }
 
+// keepGaps tells the store where its partitions end, so that it leaves room between them for those that may yet arrive.
+func (s *snapshots) keepGaps() {
+	const every, worthAFile = 5 * time.Second, 2 << 20
+	for wait.For(s.node.life, every) {
+		var all []store.Span
+		for _, w := range s.node.workers {
+			spans, _ := ask(s.node.life, w, func(time.Duration) []store.Span { return w.shard.LargeSpans(worthAFile) }) // it fails only as the node stops
+			all = append(all, spans...)
+		}
+		s.node.disk.SetBorders(all)
+	}
+}
+
 func (d *direction) enter(ctx context.Context) error {
 	select {
 	case d.slots <- struct{}{}:

@@ -222,11 +222,11 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 		},
 		note: func(err error) { m.note(job, err) },
 		step: func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error) {
-			turn := turns.at(address)
-			if err := turn.Acquire(ctx, 1); err != nil {
+			giveBack, err := turns.take(ctx, address, rankOf(job))
+			if err != nil {
 				return 0, err
 			}
-			defer turn.Release(1)
+			defer giveBack()
 			c.calling.Add(1)
 			defer c.calling.Add(-1)
 			var segment *wire.BackupSegment

@@ -27,7 +27,7 @@ func (b *BackupSets) failUnfinished() {
 	for _, id := range slices.Sorted(maps.Keys(b.backups.jobs)) {
 		switch job := b.backups.jobs[id]; {
 		case !job.Makes() || job.Failed():
-		case job.By == setsKey: // the set's failure speaks for it
+		case job.By == SetsKey: // the set's failure speaks for it
 			b.backups.end(job)
 			b.out.jobsChanged = true
 		default:

@@ -12,8 +12,8 @@ import (
 	"heatsink/internal/sys/level"
 )
 
-// setsKey stands for an access key in the jobs of a set. So a set gets one key's share of the places, and of each node's turns.
-const setsKey = "backup sets"
+// SetsKey stands for an access key in the jobs of a set. So a set gets one key's share of the places, and of each node's turns.
+const SetsKey = "backup sets"
 
 // BackupSets holds the backup set that is being made or deleted. There is one at a time. Its list of tables is in the
 // archive, and the catalog has only a place in that list, which moves in the same commit as starts the members' jobs.
@@ -45,7 +45,7 @@ func (b *BackupSets) IsCurrent(set *wire.BackupSet) bool {
 // Jobs returns those that sets have started.
 func (b *BackupSets) Jobs() (jobs []*wire.BackupJob) {
 	for _, job := range b.backups.jobs {
-		if job.By == setsKey {
+		if job.By == SetsKey {
 			jobs = append(jobs, job)
 		}
 	}
@@ -159,9 +159,9 @@ func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupS
 	backup := &wire.Backup{Id: member.Backup, Name: set.Name, CreatedMs: set.CreatedMs, Table: &wire.Table{Name: member.Table}}
 	switch {
 	case set.Status == wire.BackupSet_DELETING:
-		err = b.backups.Delete(job, setsKey, backup)
+		err = b.backups.Delete(job, SetsKey, backup)
 	case !b.Gone(member):
-		_, err = b.backups.Create(job, setsKey, member.Table, backup)
+		_, err = b.backups.Create(job, SetsKey, member.Table, backup)
 		if err == nil && b.record.Cut != 0 {
 			b.backups.startAt(job, &wire.Cut{Scope: wire.Cut_SET, Number: b.record.Cut})
 			b.update(func(r *wire.BackupSetRecord) { r.LastStarted = member.Table })

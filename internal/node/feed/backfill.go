@@ -7,8 +7,8 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// portionBytes is about a hundred small entries, as change.bytes counts them.
-const portionBytes = 64 << 10
+// portionBytes is about four hundred small entries, as change.bytes counts them. A portion takes a Period or two to arrive, and the next waits for that.
+const portionBytes = 256 << 10
 
 // backfills lets one Source at a time take a step, from its reading to its delivery.
 // So a backfill's memory grows neither with the table nor with its number of partitions.
@@ -79,17 +79,22 @@ func (s *Source) fill(now time.Duration) bool {
 		}
 		if turns.stepping == nil && !w.isOver() && partition.FollowsFeeds(st) {
 			turns.stepping = s
-			s.beginStep(&step{BackfillStep: partition.NextBackfillStep(st, x.feed, position), sender: x, overtaken: map[string]bool{}})
+			w.step = &step{BackfillStep: partition.NextBackfillStep(st, x.feed, position), sender: x, overtaken: map[string]bool{}}
+			s.readStep(w.step)
 		}
 		return true
 	}
 	return w.step != nil
 }
 
-func (s *Source) beginStep(st *step) {
-	s.walk.step = st
-	s.leader.Read(partition.BackfillStepWork, st.Read, func(time.Duration) {
-		st.read = true
+func (s *Source) readStep(st *step) {
+	s.leader.Read(partition.BackfillReadWork, st.Read, func(time.Duration) {
+		if st.read = st.Whole(); !st.read {
+			if !s.closed {
+				s.readStep(st)
+			}
+			return
+		}
 		for _, r := range st.Records {
 			if !st.overtaken[string(r.Change.Item)] {
 				st.overtaken[string(r.Change.Item)] = false

@@ -45,17 +45,22 @@ func FeedStatuses(st *wire.PartitionState) (statuses []*wire.FeedStatus) {
 	return statuses
 }
 
-// BackfillStepWork is about what one step reads. It is that of several sweeps, so that each partition of the index gets a good many entries from it.
-const BackfillStepWork = 4 * StepWork
+// BackfillReadWork is about what one call of Read reads.
+const BackfillReadWork = 4 * StepWork
+
+// A step ends after so many reads, or once its entries take so many bytes. It is long so that each partition of the index gets
+// a good many entries from it, even if items are large: a log entry costs far more than an index's entry.
+const mostBackfillReads, backfillStepBytes = 16, 256 << 10
 
 // A BackfillStep is a stretch of items whose entries in one index are being made.
 type BackfillStep struct {
-	Records []Record // in the order of the index's hashes. They cost no units
-	Next    []byte   // after Read, where the next step begins; empty after the last
+	Records []Record // once it is Whole, in the order of the index's hashes. They cost no units
+	Next    []byte   // where the next read or step begins; empty after the last
 
-	items  store.Span
-	seed   keyspace.Seed
-	layout layout
+	items        store.Span
+	seed         keyspace.Seed
+	layout       layout
+	reads, bytes int
 }
 
 // NextBackfillStep returns the step that begins at a position.
@@ -66,14 +71,21 @@ func NextBackfillStep(st *wire.PartitionState, f *wire.Feed, position []byte) *B
 	return s
 }
 
-// Read may run on any goroutine.
+// Read is to be called until the step is Whole. It may run on any goroutine.
 func (s *BackfillStep) Read(disk store.Reader) {
-	for range BackfillStepWork / StepWork {
+	for range BackfillReadWork / StepWork {
 		if s.readOn(disk); s.Next == nil {
 			break
 		}
 	}
-	slices.SortStableFunc(s.Records, func(a, b Record) int { return cmp.Compare(a.Hash, b.Hash) })
+	if s.reads++; s.Whole() {
+		slices.SortStableFunc(s.Records, func(a, b Record) int { return cmp.Compare(a.Hash, b.Hash) })
+	}
+}
+
+// Whole reports whether the step has read all that it will.
+func (s *BackfillStep) Whole() bool {
+	return s.Next == nil || s.reads >= mostBackfillReads || s.bytes >= backfillStepBytes
 }
 
 func (s *BackfillStep) readOn(disk store.Reader) {
@@ -81,7 +93,7 @@ func (s *BackfillStep) readOn(disk store.Reader) {
 		for _, r := range recordsOf(s.layout.change(place(key).key(), row{}, decodeRow(value))) {
 			r.Change.Units, r.Arrives = 0, false // an earlier leader may have sent it
 			r.Hash = s.seed.Hash(r.Key)          // only to sort by
-			s.Records = append(s.Records, r)
+			s.Records, s.bytes = append(s.Records, r), s.bytes+r.SizeVT()
 		}
 		return len(value)
 	}).next

@@ -12,6 +12,16 @@ import (
 
 var errRangeHeld = errors.New("the range is still held by a replica that has yet to split, or to be removed")
 
+// LargeSpans returns the spans of the items of each replica that has at least so many bytes.
+func (s *Shard) LargeSpans(least int64) (spans []store.Span) {
+	for g := range s.tables.groups {
+		if st := g.replica.State(); st.GetBytes() >= least {
+			spans = append(spans, store.Hashes(store.Items.Key(st.Desc.Table), st.Desc.Range()))
+		}
+	}
+	return spans
+}
+
 // SnapshotSent answers Env.SendSnapshot.
 func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 	s.now = now

@@ -26,7 +26,7 @@ var allRows = store.Under(store.History.Key())
 type rowFiles struct {
 	filed   atomic.Bool // in this run. Otherwise no file is cut short for their sake
 	current atomic.Bool // the job that began last has only rows
-	rewrite atomic.Bool // and is to separate the small ones
+	rewrite atomic.Bool // it is to write new blob files: for the small ones, or else for a snapshot's values
 
 	small, all atomic.Int64 // bytes of rows, most of them filed since the last compaction of the top level
 }
@@ -42,14 +42,17 @@ func (f *rowFiles) note(bytes int) {
 // limit returns where a file that begins with the key must end, given where it otherwise would. Nil is no limit.
 func (f *rowFiles) limit(key, end []byte) []byte {
 	for _, border := range [...][]byte{allRows.Start, allRows.End} {
-		if f.filed.Load() && bytes.Compare(key, border) < 0 && (end == nil || bytes.Compare(border, end) < 0) {
-			return border
+		if f.filed.Load() {
+			end = earlierEnd(key, end, border)
 		}
 	}
 	return end
 }
 
-func (f *rowFiles) flushBegins() { f.current.Store(false) }
+func (f *rowFiles) flushBegins() {
+	f.current.Store(false)
+	f.rewrite.Store(false)
+}
 
 func (f *rowFiles) compactionBegins(info pebble.CompactionInfo) {
 	onlyRows := true
@@ -58,12 +61,12 @@ func (f *rowFiles) compactionBegins(info pebble.CompactionInfo) {
 			onlyRows = onlyRows && allRows.Contains(t.Smallest.UserKey) && bytes.Compare(t.Largest.UserKey, allRows.End) <= 0
 		}
 	}
-	rewrite := false
+	rewrite := hasSnapshot(info)
 	if onlyRows && len(info.Input) > 0 && info.Input[0].Level == 0 {
 		// A flush leaves small rows in its tables, where every level would write them again. To take them out, all must be written once more.
 		const smallShare = 3
 		small, all := f.small.Load(), f.all.Load()
-		rewrite = smallShare*small > all
+		rewrite = rewrite || smallShare*small > all
 		f.small.Add(-small / 2)
 		f.all.Add(-all / 2)
 	}
@@ -76,9 +79,9 @@ func (e blobs) separationPolicy() pebble.ValueSeparationPolicy {
 	policy := e.room.separationPolicy()
 	if e.rows.current.Load() {
 		policy.MinimumSize, policy.MaxBlobReferenceDepth = minSeparatedRow, math.MaxInt32
-		if e.rows.rewrite.Load() {
-			policy.MaxBlobReferenceDepth = 0
-		}
+	}
+	if e.rows.rewrite.Load() {
+		policy.MaxBlobReferenceDepth = 0
 	}
 	return policy
 }
@@ -86,5 +89,5 @@ func (e blobs) separationPolicy() pebble.ValueSeparationPolicy {
 // spanPolicy is Pebble's SpanPolicyFunc.
 func (e blobs) spanPolicy(key []byte) (pebble.SpanPolicy, []byte, error) {
 	policy, end, err := e.stripes.policy(key)
-	return policy, e.rows.limit(key, end), err
+	return policy, e.gaps.limit(key, e.rows.limit(key, end)), err
 }
