@@ -26,7 +26,7 @@ while os.path.exists(found[0]):
     rates = lambda name: [(m.get(name, 0) - last[k].get(name, 0)) / (at - then) for k, m in now.items() if k in last]
     mb = lambda values: " ".join(f"{v / 1e6:.0f}" for v in values)
     moved = [a + b for a, b in zip(rates("snapshot_received_bytes_total"), rates('backup_bytes_total{direction="loaded"}'))]
-    allowed, requests = [m["background_bytes_per_second"] for m in now.values()], sum(rates('requests_total{outcome="done"}'))
+    allowed, requests = [m.get("background_bytes_per_second", 0) for m in now.values()], sum(rates('requests_total{outcome="done"}'))
     if sum(moved) > 0 or min(allowed, default=1e9) < 5e8 and requests > 1000:
         print(f"{at - began:.0f}", mb(moved) if sum(moved) else "", "|", mb(allowed), f"| {sum(rates('process_cpu_seconds_total')):.1f}",
               mb([sum(rates("read_bytes:")), sum(rates("write_bytes:"))]), f"{requests / 1000:.0f}k", flush=True)
