@@ -210,7 +210,7 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 	turns, unrecorded := m.turnsOf(job), new(segmentList)
 	c := new(coverage)
 	*c = coverage{
-		before: done,
+		before: done, rank: rankOf(job),
 		// Each plan waits for a commit anyway, so that one carries the progress, and no step has to wait.
 		leaders: func(ctx context.Context) (leaders *keyspace.Map[string], err error) {
 			err = m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
@@ -221,30 +221,35 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 			return leaders, err
 		},
 		note: func(err error) { m.note(job, err) },
-		step: func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error) {
-			giveBack, err := turns.take(ctx, address, rankOf(job))
-			if err != nil {
-				return 0, err
-			}
-			defer giveBack()
-			c.calling.Add(1)
-			defer c.calling.Add(-1)
-			var segment *wire.BackupSegment
-			agent, err := m.dial(address)
-			if err == nil {
-				segment, err = step(ctx, agent, hashes)
-			}
-			if err != nil {
-				return 0, fmt.Errorf("node %s: %s", address, status.Convert(err).Message())
-			}
-			unrecorded.add(segment)
-			return segment.Last, nil
-		},
+		step: c.stepBy(m.dial, turns, unrecorded, step),
 	}
 	if err := c.run(ctx); err != nil {
 		return nil, err
 	}
 	return m.progress(ctx, job, unrecorded.take())
+}
+
+// stepBy returns a step that waits for its turn at the node, and keeps what that has done.
+func (c *coverage) stepBy(dial func(string) (wire.BackupAgentClient, error), turns *turns, done *segmentList, step copyStep) func(context.Context, string, keyspace.Range) (uint64, error) {
+	return func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error) {
+		giveBack, err := turns.take(ctx, address, c.rank)
+		if err != nil {
+			return 0, err
+		}
+		defer giveBack()
+		c.calling.Add(1)
+		defer c.calling.Add(-1)
+		var segment *wire.BackupSegment
+		agent, err := dial(address)
+		if err == nil {
+			segment, err = step(ctx, agent, hashes)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("node %s: %s", address, status.Convert(err).Message())
+		}
+		done.add(segment)
+		return segment.Last, nil
+	}
 }
 
 // A segmentList is safe for concurrent use.

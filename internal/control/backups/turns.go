@@ -32,7 +32,7 @@ type waiter struct {
 // A client's jobs do share alike, so that a small one needn't wait for a large one.
 func rankOf(job *wire.BackupJob) string {
 	if job.By == controller.SetsKey {
-		return job.Backup.Table.Name
+		return job.Backup.Id // which ends in its place in the list
 	}
 	return ""
 }

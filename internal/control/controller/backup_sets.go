@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -69,13 +71,23 @@ func (b *BackupSets) begin(set *wire.BackupSet) {
 		if set.Status == wire.BackupSet_CREATING {
 			r.Cut = b.cuts.next()
 		}
+		r.Scattered = b.levels.allows(level.ScatteredSets)
 	})
 }
 
 // willCopy reports whether a set is being made at the cut, and has yet to come to the table.
 func (b *BackupSets) willCopy(table string, cut *wire.Cut) bool {
 	r := b.record
-	return r.Current != nil && r.Current.Status == wire.BackupSet_CREATING && r.Cut == cut.Number && table > r.LastStarted
+	return r.Current != nil && r.Current.Status == wire.BackupSet_CREATING && r.Cut == cut.Number && (r.LastStarted == "" || b.compare(table, r.LastStarted) > 0)
+}
+
+// compare gives the order in which the current set comes to tables. Those with like names were as a rule
+// made together, and so are on the same nodes: in the order of their names, a set would leave the others idle.
+func (b *BackupSets) compare(table, other string) int {
+	if !b.record.Scattered {
+		return strings.Compare(table, other)
+	}
+	return cmp.Or(cmp.Compare(xxhash.Sum64String(table), xxhash.Sum64String(other)), strings.Compare(table, other))
 }
 
 // Save records how far the current set has got. Nil ends the work on it.
@@ -139,7 +151,7 @@ func (b *BackupSets) Tables() (members []*wire.BackupSetMember) {
 			members = append(members, &wire.BackupSetMember{Table: name})
 		}
 	}
-	slices.SortFunc(members, func(a, b *wire.BackupSetMember) int { return strings.Compare(a.Table, b.Table) })
+	slices.SortFunc(members, func(one, other *wire.BackupSetMember) int { return b.compare(one.Table, other.Table) })
 	return members
 }
 

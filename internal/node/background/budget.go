@@ -22,6 +22,8 @@ const (
 	ReceivingSnapshots
 	// Backups include restores.
 	Backups
+	// Shipping is of tables' recent changes, for point-in-time recovery. It must keep up whatever backups do.
+	Shipping
 	// largeWrites are those of hot keys. They have clients, so they are refused instead of being slowed.
 	largeWrites
 	kinds
@@ -102,6 +104,14 @@ func (b *Budget) Loading(now time.Duration) {
 	b.bulkUntil = now + time.Second
 }
 
+// SpendForFollowers charges for what a restore's followers will write, which the next Spend then waits for.
+// An operator's limit is on the bytes that are loaded, so it plays no part.
+func (b *Budget) SpendForFollowers(now time.Duration, loaded int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.chargeAt(b.share(now, Backups), now, Backups, (replicas-1)*loaded, workCredit)
+}
+
 // SetDuePace takes the bytes a second that repairs must keep up, in each direction, to meet their deadline.
 func (b *Budget) SetDuePace(pace float64) {
 	b.mu.Lock()
@@ -164,7 +174,10 @@ func (b *Budget) tolerance(now time.Duration) tolerance {
 }
 
 func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Duration) {
-	rate := min(b.share(now, kind), cmp.Or(b.limits[kind], ceiling))
+	b.chargeAt(min(b.share(now, kind), cmp.Or(b.limits[kind], ceiling)), now, kind, bytes, credit)
+}
+
+func (b *Budget) chargeAt(rate float64, now time.Duration, kind Kind, bytes int, credit time.Duration) {
 	b.paidAt[kind] = max(b.paidAt[kind], now-credit) + time.Duration(float64(bytes)/rate*float64(time.Second))
 	b.spent += float64(bytes)
 }

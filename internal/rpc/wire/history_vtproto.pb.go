@@ -30,6 +30,7 @@ func (m *HistorySettings) CloneVT() *HistorySettings {
 	r.KeepS = m.KeepS
 	r.OldestEra = m.OldestEra
 	r.Images = m.Images
+	r.Shipped = m.Shipped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -51,7 +52,8 @@ func (m *HistoryState) CloneVT() *HistoryState {
 	r.OldestEra = m.OldestEra
 	r.LatestUs = m.LatestUs
 	r.Images = m.Images
-	r.TrimmedMs = m.TrimmedMs
+	r.Shipping = m.Shipping.CloneVT()
+	r.LastTrimUs = m.LastTrimUs
 	if rhs := m.Volumes; rhs != nil {
 		tmpContainer := make([]*HistoryVolume, len(rhs))
 		for k, v := range rhs {
@@ -117,6 +119,11 @@ func (m *HistoryRow) CloneVT() *HistoryRow {
 		copy(tmpBytes, rhs)
 		r.Item = tmpBytes
 	}
+	if rhs := m.Ids; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Ids = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -140,6 +147,7 @@ func (m *HistoryRead) CloneVT() *HistoryRead {
 	r.MaxRecords = m.MaxRecords
 	r.MaxBytes = m.MaxBytes
 	r.TickToUs = m.TickToUs
+	r.ForgivenUs = m.ForgivenUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -163,6 +171,9 @@ func (m *HistoryResult) CloneVT() *HistoryResult {
 	r.TrimmedUs = m.TrimmedUs
 	r.TrimmedHome = m.TrimmedHome
 	r.EraDropped = m.EraDropped
+	r.PresentUs = m.PresentUs
+	r.LastTrimUs = m.LastTrimUs
+	r.OldUs = m.OldUs
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*HistoryRow, len(rhs))
 		for k, v := range rhs {
@@ -207,7 +218,6 @@ func (m *TrimStep) CloneVT() *TrimStep {
 	}
 	r := new(TrimStep)
 	r.BeforeMs = m.BeforeMs
-	r.BeforeUs = m.BeforeUs
 	r.OldestEra = m.OldestEra
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*TrimStep_Run, len(rhs))
@@ -246,6 +256,9 @@ func (this *HistorySettings) EqualVT(that *HistorySettings) bool {
 		return false
 	}
 	if this.Images != that.Images {
+		return false
+	}
+	if this.Shipped != that.Shipped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -293,10 +306,13 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 			}
 		}
 	}
-	if this.TrimmedMs != that.TrimmedMs {
+	if this.LastTrimUs != that.LastTrimUs {
 		return false
 	}
 	if this.Images != that.Images {
+		return false
+	}
+	if !this.Shipping.EqualVT(that.Shipping) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -373,6 +389,9 @@ func (this *HistoryRow) EqualVT(that *HistoryRow) bool {
 	if string(this.Item) != string(that.Item) {
 		return false
 	}
+	if string(this.Ids) != string(that.Ids) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -408,6 +427,9 @@ func (this *HistoryRead) EqualVT(that *HistoryRead) bool {
 		return false
 	}
 	if this.TickToUs != that.TickToUs {
+		return false
+	}
+	if this.ForgivenUs != that.ForgivenUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -462,6 +484,15 @@ func (this *HistoryResult) EqualVT(that *HistoryResult) bool {
 		return false
 	}
 	if this.EraDropped != that.EraDropped {
+		return false
+	}
+	if this.PresentUs != that.PresentUs {
+		return false
+	}
+	if this.LastTrimUs != that.LastTrimUs {
+		return false
+	}
+	if this.OldUs != that.OldUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -531,9 +562,6 @@ func (this *TrimStep) EqualVT(that *TrimStep) bool {
 	if this.OldestEra != that.OldestEra {
 		return false
 	}
-	if this.BeforeUs != that.BeforeUs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -573,6 +601,18 @@ func (m *HistorySettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shipped {
+		i--
+		if m.Shipped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Images != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Images))
@@ -632,13 +672,25 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shipping != nil {
+		size, err := m.Shipping.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Images != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Images))
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.TrimmedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedMs))
+	if m.LastTrimUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTrimUs))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -710,7 +762,9 @@ func (m *HistoryVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.LastUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUs))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -764,6 +818,15 @@ func (m *HistoryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Ids) > 0 {
+		i -= len(m.Ids)
+		copy(dAtA[i:], m.Ids)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ids)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.Item) > 0 {
 		i -= len(m.Item)
@@ -856,6 +919,11 @@ func (m *HistoryRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForgivenUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgivenUs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TickToUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickToUs))
 		i--
@@ -925,6 +993,21 @@ func (m *HistoryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldUs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.LastTrimUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTrimUs))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.PresentUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PresentUs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.EraDropped {
 		i--
@@ -1082,11 +1165,6 @@ func (m *TrimStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BeforeUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeUs))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.OldestEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestEra))
 		i--
@@ -1133,6 +1211,9 @@ func (m *HistorySettings) SizeVT() (n int) {
 	if m.Images != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
 	}
+	if m.Shipped {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1161,11 +1242,15 @@ func (m *HistoryState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.TrimmedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimmedMs))
+	if m.LastTrimUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTrimUs))
 	}
 	if m.Images != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Images))
+	}
+	if m.Shipping != nil {
+		l = m.Shipping.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1190,7 +1275,7 @@ func (m *HistoryVolume) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
 	if m.LastUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUs))
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1232,6 +1317,10 @@ func (m *HistoryRow) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Ids)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1262,6 +1351,9 @@ func (m *HistoryRead) SizeVT() (n int) {
 	}
 	if m.TickToUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TickToUs))
+	}
+	if m.ForgivenUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgivenUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1299,6 +1391,15 @@ func (m *HistoryResult) SizeVT() (n int) {
 	}
 	if m.EraDropped {
 		n += 2
+	}
+	if m.PresentUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PresentUs))
+	}
+	if m.LastTrimUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTrimUs))
+	}
+	if m.OldUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1343,9 +1444,6 @@ func (m *TrimStep) SizeVT() (n int) {
 	}
 	if m.OldestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEra))
-	}
-	if m.BeforeUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1475,6 +1573,26 @@ func (m *HistorySettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shipped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shipped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1638,9 +1756,9 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTrimUs", wireType)
 			}
-			m.TrimmedMs = 0
+			m.LastTrimUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1650,7 +1768,7 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TrimmedMs |= uint64(b&0x7F) << shift
+				m.LastTrimUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1674,6 +1792,42 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shipping", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shipping == nil {
+				m.Shipping = &ShippingState{}
+			}
+			if err := m.Shipping.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1801,7 +1955,7 @@ func (m *HistoryVolume) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
 			}
@@ -2070,6 +2224,40 @@ func (m *HistoryRow) UnmarshalVT(dAtA []byte) error {
 				m.Item = []byte{}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ids", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ids = append(m.Ids[:0], dAtA[iNdEx:postIndex]...)
+			if m.Ids == nil {
+				m.Ids = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2232,6 +2420,25 @@ func (m *HistoryRead) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TickToUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgivenUs", wireType)
+			}
+			m.ForgivenUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgivenUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2439,6 +2646,63 @@ func (m *HistoryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EraDropped = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresentUs", wireType)
+			}
+			m.PresentUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PresentUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTrimUs", wireType)
+			}
+			m.LastTrimUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTrimUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldUs", wireType)
+			}
+			m.OldUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2681,25 +2945,6 @@ func (m *TrimStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUs", wireType)
-			}
-			m.BeforeUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BeforeUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2846,6 +3091,26 @@ func (m *HistorySettings) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shipped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shipped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3009,9 +3274,9 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTrimUs", wireType)
 			}
-			m.TrimmedMs = 0
+			m.LastTrimUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3021,7 +3286,7 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TrimmedMs |= uint64(b&0x7F) << shift
+				m.LastTrimUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3045,6 +3310,42 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shipping", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shipping == nil {
+				m.Shipping = &ShippingState{}
+			}
+			if err := m.Shipping.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3172,7 +3473,7 @@ func (m *HistoryVolume) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastUs", wireType)
 			}
@@ -3432,6 +3733,37 @@ func (m *HistoryRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Item = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ids", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ids = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3594,6 +3926,25 @@ func (m *HistoryRead) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TickToUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgivenUs", wireType)
+			}
+			m.ForgivenUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgivenUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3801,6 +4152,63 @@ func (m *HistoryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EraDropped = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresentUs", wireType)
+			}
+			m.PresentUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PresentUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTrimUs", wireType)
+			}
+			m.LastTrimUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTrimUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldUs", wireType)
+			}
+			m.OldUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4039,25 +4447,6 @@ func (m *TrimStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestEra |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUs", wireType)
-			}
-			m.BeforeUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BeforeUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -32,6 +32,7 @@ const (
 	Comparisons   Level = 5 // replicas compare their items, and dispute those that differ
 	RestoredIDs   Level = 5 // a restored table knows that it has all its request IDs
 	KeptSets      Level = 5 // a backup set records how long it is kept
+	ScatteredSets Level = 5 // it copies its tables in an order that keeps every node busy
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
 	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
@@ -42,6 +43,8 @@ const (
 	Reservations  Level = 5 // a transaction's hot item is admitted before its other items are locked
 
 	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
+
+	PointInTime Level = 5 // a table's history can be shipped to the store of backups, and restored from there
 
 	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
 	BasedDeposits Level = 5 // a large deposit is a base and a difference
@@ -85,6 +88,9 @@ var introduced = map[Level][]string{
 		"Table.streams", "TableUpdate.stream", "ListTablesRequest.with_streams", "TableChange.streams",
 		"ClusterStatus.streams", "ClusterStatus.stream_bytes", "MemberReport.stream_lags_ms",
 
+		// Shipping histories.
+		"Table.recovery_days", "TableUpdate.recovery_days", "BackupSegment.clock_us", "BackupSegment.latest_us", "Command.ship", "Lock.timestamp_us",
+
 		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"Request.client", "Request.back_to_back",
 
@@ -94,8 +100,11 @@ var introduced = map[Level][]string{
 		// Patches of directories need none either: only a node that asks for them gets them.
 		"NodeReport.remembered_directories", "NodeReportAck.directory_patches",
 
+		// Restores to a time.
+		"Backup.point", "RestoreRequest.point", "Restore.point", "LoadRequest.fold", "LoadResult.later_segments", "LoadCommand.ids",
+
 		// Backups.
-		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
+		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed", "BackupSetRecord.scattered",
 	},
 }
 

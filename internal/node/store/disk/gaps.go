@@ -2,7 +2,6 @@ package disk
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"sort"
 	"sync"
@@ -34,9 +33,7 @@ func (e *Engine) SetBorders(spans []store.Span) {
 	slices.SortFunc(borders, bytes.Compare)
 	e.gaps.mu.Lock()
 	defer e.gaps.mu.Unlock()
-	if os.Getenv("NOGAP") == "" {
-		e.gaps.borders = borders
-	}
+	e.gaps.borders = borders
 }
 
 func (g *gaps) compactionBegins(info pebble.CompactionInfo) {
@@ -99,7 +96,7 @@ func hasSnapshot(info pebble.CompactionInfo) bool {
 		for _, t := range level.Tables {
 			ingested := t.SmallestSeqNum == t.LargestSeqNum && t.LargestSeqNum != 0 && len(t.GetBlobReferenceFiles()) == 0
 			if ingested && t.Size > maxStagedBatch && store.Family(t.Smallest.UserKey[0]) == store.Items {
-				return os.Getenv("NOFORCE") == ""
+				return true
 			}
 		}
 	}
