@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,5 +79,29 @@ func TestAnOldCatalogIssuesNoCutAgain(t *testing.T) {
 	lost, old := cutNumbers{founding: 1, out: new(outbox)}, cutNumbers{founding: 2, out: new(outbox)}
 	if first, second := lost.next(), old.next(); second <= first {
 		t.Errorf("%d follows %d", second, first)
+	}
+}
+
+func TestASetComesToTablesOutOfTheOrderOfTheirNamesAndKeepsTheCutsOfThoseThatAreLeft(t *testing.T) {
+	w, set := newWorld(t, 3), &wire.BackupSet{Id: "set"}
+	for _, name := range []string{"aaa", "bbb", "ccc", "ddd", "eee", "fff"} {
+		w.activeTable(name, 1)
+	}
+	if err := w.BackupSets.Begin(w.clock, set); err != nil {
+		t.Fatal(err)
+	}
+	cut, members := &wire.Cut{Scope: wire.Cut_SET, Number: w.BackupSets.record.Cut}, w.BackupSets.Tables()
+	if slices.IsSortedFunc(members, func(a, b *wire.BackupSetMember) int { return strings.Compare(a.Table, b.Table) }) {
+		t.Errorf("its order is %v", members)
+	}
+	for started := range members {
+		for i, member := range members {
+			if left := i >= started; w.BackupSets.willCopy(member.Table, cut) != left {
+				t.Errorf("with %d started, the cut of table %d is kept: %v", started, i, !left)
+			}
+		}
+		if err := w.BackupSets.Start(w.call(), set, members[started]); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -239,3 +239,33 @@ func TestAFloodOnOneKeyIsLetInNoFasterThanItDrains(t *testing.T) {
 		t.Errorf("%d writes were served, and up to %d between two reviews, in which %d drain", served, largest, perReview)
 	}
 }
+
+func TestABackfillReadsLargeItemsInSeveralPartsAndHeedsAWriteBetweenThem(t *testing.T) {
+	const players, size = 500, 4000
+	r := newRig()
+	for i := range players {
+		r.join(i, i, size)
+	}
+	r.setIndex(true).state.Settings.Indexed.Feeds[0].Index.Projection = wire.Index_KEYS_ONLY
+	for r.source.walk.step == nil {
+		r.wait(Period)
+	}
+	step := r.source.walk.step
+	if r.wait(Period); step.read || len(step.Records) >= players-1 {
+		t.Fatalf("the step has read %d items already", len(step.Records))
+	}
+	r.join(0, -1, size)         // which it has read
+	r.join(players-1, -2, size) // and which it has yet to
+	for !partition.FeedStatuses(r.state)[0].Filled {
+		if r.wait(Period); r.source.walk.step != nil && r.source.walk.step != step || r.now > time.Minute {
+			t.Fatal("one step was not enough")
+		}
+	}
+	counts := map[string]int{}
+	for _, change := range r.taken {
+		counts[change]++
+	}
+	if len(r.taken) != players+2 || counts["+0"]+counts[fmt.Sprint("+", players-1)] != 0 || counts["+-1"] != 1 || counts["+-2"] != 1 {
+		t.Errorf("the index took %d changes: %v", len(r.taken), counts)
+	}
+}

@@ -1,11 +1,13 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -36,4 +38,34 @@ func TestARestoredTableKnowsTheRequestIDsOfItsBackup(t *testing.T) {
 	expect(t, restored.do(increment(key).as("new").signed(restored.now())), counted(4))
 	restored.wait(2 * time.Hour)
 	expect(t, restored.do(older), string(errStale))
+}
+
+// A quoter notes the bytes that it is given as slices of a log entry.
+type quoter struct {
+	store.Writer
+	entry  []byte
+	quoted int
+}
+
+func (q *quoter) QuoteFrom(_, _, _ []byte) {}
+
+func (q *quoter) SetJoined(key []byte, parts ...[]byte) {
+	for _, part := range parts {
+		if at := cap(q.entry) - cap(part); at >= 0 && at < len(q.entry) && &q.entry[at] == &part[0] {
+			q.quoted += len(part)
+		}
+	}
+	q.Set(key, slices.Concat(parts...))
+}
+
+func TestALoadLetsTheDiskQuoteItsItemsFromTheLog(t *testing.T) {
+	p, w := newTable().parts[0], put(keyOf(1, 1), item.Attribute{Name: "z", Value: item.Binary(make([]byte, store.MinQuoted))})
+	p.state.Settings.Restoring = true
+	batch, items := p.disk.NewBatch(), item.Packed{}.Append(item.Entry{Hash: hashOf(w.key), Key: w.key, Item: w.Item})
+	q := &quoter{Writer: batch, entry: items}
+	expect(t, applyLoad(q, p.state, &wire.LoadCommand{Last: keyspace.All.Last, Items: items}), true)
+	batch.Commit()
+	stored, _ := p.disk.Get(placeOf(p.state.Desc.Table, hashOf(w.key), w.key))
+	expect(t, string(stored), string(rowOf(w.Item).encode()))
+	expect(t, q.quoted, len(w.Item))
 }
