@@ -70,7 +70,7 @@ func (s *snapshots) keepGaps() {
 			spans, _ := ask(s.node.life, w, func(time.Duration) []store.Span { return w.shard.LargeSpans(worthAFile) }) // it fails only as the node stops
 			all = append(all, spans...)
 		}
-		s.node.disk.SetBorders(all)
+		s.node.disk.Gaps.SetBorders(all)
 	}
 }
 

@@ -11,32 +11,32 @@ import (
 	"heatsink/internal/node/store"
 )
 
-// gaps keep room in the tree's lowest level for the partitions that the node doesn't hold.
+// Gaps keep room in the tree's lowest level for the partitions that the node doesn't hold.
 //
 // Pebble puts an ingested file in the lowest level where no file's bounds reach across it. From the top, compactions would
 // write a snapshot several times more, at a pace that no budget sets. So the lowest level's files end where partitions do.
 //
 // Pebble can itself split a file as it ingests. It then only estimates which separated values each half refers to,
 // and could rewrite blob files without end, for garbage that isn't there. See journal/cheaper-repairs.md.
-type gaps struct {
+type Gaps struct {
 	mu      sync.Mutex
 	borders [][]byte           // in order
 	filling map[int]store.Span // by job: the compactions into the lowest level
 }
 
 // SetBorders takes the spans of the large partitions' items. It changes only where files end.
-func (e *Engine) SetBorders(spans []store.Span) {
+func (g *Gaps) SetBorders(spans []store.Span) {
 	var borders [][]byte
 	for _, span := range spans {
 		borders = append(borders, span.Start, span.End)
 	}
 	slices.SortFunc(borders, bytes.Compare)
-	e.gaps.mu.Lock()
-	defer e.gaps.mu.Unlock()
-	e.gaps.borders = borders
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.borders = borders
 }
 
-func (g *gaps) compactionBegins(info pebble.CompactionInfo) {
+func (g *Gaps) compactionBegins(info pebble.CompactionInfo) {
 	if info.Output.Level != len(pebble.Metrics{}.Levels)-1 {
 		return
 	}
@@ -59,7 +59,7 @@ func (g *gaps) compactionBegins(info pebble.CompactionInfo) {
 	g.filling[info.JobID] = all
 }
 
-func (g *gaps) compactionEnds(info pebble.CompactionInfo) {
+func (g *Gaps) compactionEnds(info pebble.CompactionInfo) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.filling, info.JobID)
@@ -67,7 +67,7 @@ func (g *gaps) compactionEnds(info pebble.CompactionInfo) {
 
 // limit returns where a file that begins with the key must end, given where it otherwise would. Nil is no limit.
 // Pebble doesn't say which job asks, so now and then a file of another level is cut short too.
-func (g *gaps) limit(key, end []byte) []byte {
+func (g *Gaps) limit(key, end []byte) []byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, span := range g.filling {

@@ -43,7 +43,7 @@ func TestASnapshotGoesStraightToTheLowestLevelBetweenItsNeighbours(t *testing.T)
 	for _, told := range []bool{true, false} {
 		e := openUncompacted(t)
 		if told {
-			e.SetBorders([]store.Span{itemsOf(3), itemsOf(1)})
+			e.Gaps.SetBorders([]store.Span{itemsOf(3), itemsOf(1)})
 		}
 		for range 2 { // the first time, a file is only moved
 			writeDown(t, e, 1, 3)

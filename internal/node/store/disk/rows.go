@@ -89,5 +89,5 @@ func (e blobs) separationPolicy() pebble.ValueSeparationPolicy {
 // spanPolicy is Pebble's SpanPolicyFunc.
 func (e blobs) spanPolicy(key []byte) (pebble.SpanPolicy, []byte, error) {
 	policy, end, err := e.stripes.policy(key)
-	return policy, e.gaps.limit(key, e.rows.limit(key, end)), err
+	return policy, e.Gaps.limit(key, e.rows.limit(key, end)), err
 }
