@@ -199,7 +199,7 @@ func TestARepairGetsMostOfTheBudget(t *testing.T) {
 func TestNoKindIsStarvedHoweverLateRequestsAre(t *testing.T) {
 	m := newMachine(1*mb, nil)
 	m.run(10 * time.Second)
-	m.workers, m.writes = []Kind{Jobs, Jobs, Jobs, Jobs, SendingSnapshots, ReceivingSnapshots, Backups}, 100
+	m.workers, m.writes = []Kind{Jobs, Jobs, Jobs, Jobs, SendingSnapshots, ReceivingSnapshots, Backups, Shipping}, 100
 	m.run(2 * time.Second)
 	_, got := m.run(20 * time.Second)
 	for kind, rate := range got {
