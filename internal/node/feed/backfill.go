@@ -7,14 +7,31 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// portionBytes is about four hundred small entries, as change.bytes counts them. A portion takes a Period or two to arrive, and the next waits for that.
-const portionBytes = 256 << 10
+// A portion is from about a hundred small entries to four hundred, as change.bytes counts them. Each waits for the last to arrive,
+// so small ones are slow, and large ones are bursts. It is halved when the indexes' nodes ask for a long rest, and doubled when they don't.
+const leastPortionBytes, portionBytes = 64 << 10, 256 << 10
 
 // backfills lets one Source at a time take a step, from its reading to its delivery.
 // So a backfill's memory grows neither with the table nor with its number of partitions.
 type backfills struct {
 	stepping  *Source
 	restUntil time.Duration // as the indexes' nodes have asked
+	portion   int           // the last one's limit
+	longRest  bool          // they have asked for one since
+}
+
+func (b *backfills) rest(now, length time.Duration) {
+	b.restUntil, b.longRest = max(b.restUntil, now+length), b.longRest || length > Period
+}
+
+func (b *backfills) nextPortion() (bytes int) {
+	if b.longRest {
+		b.portion /= 2
+	} else {
+		b.portion *= 2
+	}
+	b.portion, b.longRest = min(max(b.portion, leastPortionBytes), portionBytes), false
+	return b.portion
 }
 
 func (b *backfills) release(s *Source) {
@@ -107,11 +124,11 @@ func (s *Source) readStep(st *step) {
 func (s *Source) continueStep(now time.Duration) {
 	w, st := &s.walk, s.walk.step
 	backlog, index := &st.sender.backlog, st.sender.feed.Table
-	for bytes := 0; len(st.Records) > 0 && bytes < portionBytes; st.Records = st.Records[1:] {
+	for room := s.f.backfill.nextPortion(); len(st.Records) > 0 && room > 0; st.Records = st.Records[1:] {
 		if r := st.Records[0]; !st.overtaken[string(r.Change.Item)] && !backlog.has(r.Change.Item) {
 			c := backlog.add(now, s, r)
 			c.setOwed(true)
-			bytes += c.bytes()
+			room -= c.bytes()
 		}
 	}
 	// The walk has passed over items that had changes waiting. The index isn't filled until those have arrived too.

@@ -82,7 +82,7 @@ type blobReader struct {
 }
 
 func (f *blobReader) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := f.readFile.ReadAt(p, offset)
+	n, err := f.readInRuns(p, offset)
 	switch {
 	case n < len(p) && errors.Is(err, io.EOF):
 		f.engine.fail(fmt.Errorf("%w: %s has been cut short", errDamaged, f.name))
@@ -90,9 +90,6 @@ func (f *blobReader) ReadAt(p []byte, offset int64) (int, error) {
 		f.engine.fail(fmt.Errorf("a read failed: %w", err))
 	case !isSoundBlock(p) && !isSoundFooter(p):
 		f.engine.fail(fmt.Errorf("%w: %s has a wrong checksum at %d", errDamaged, f.name, offset))
-	}
-	if from, length := f.ahead.after(offset, offset+int64(n)); length > 0 {
-		_ = f.Prefetch(from, length) // it is only advice
 	}
 	return n, err
 }

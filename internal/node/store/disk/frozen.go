@@ -86,12 +86,19 @@ func (f readFile) ReadAt(p []byte, offset int64) (int, error) {
 	if err != nil {
 		return n, f.engine.noteRead(f.name, err)
 	}
-	if err := f.checkSum(); isDamage(err) {
-		f.engine.fail(err)
-	} else if err != nil {
+	if err := f.vouch(); err != nil {
 		return 0, err
 	}
 	return n, nil
+}
+
+// vouch is checkSum, but doesn't return if the file is damaged.
+func (f readFile) vouch() error {
+	err := f.checkSum()
+	if isDamage(err) {
+		f.engine.fail(err)
+	}
+	return err
 }
 
 func (f readFile) Stat() (vfs.FileInfo, error) {
