@@ -14,8 +14,8 @@ const (
 	// A read may skip this much and still belong to a run: values that are dead, or were in the cache.
 	runGap = 16 << 10
 	// There are enough buffers for eight snapshots. One that has not been used for bufferIdle may go to another run.
-	runBufferSize, runBufferCount, bufferIdle = 32 << 10, 1024, 500 * time.Millisecond
-	// If a run goes to the file again within quickRun, the system is asked to fetch more meanwhile: as much as the
+	runBufferSize, runBufferCount, bufferIdle = 32 << 10, 2048, 500 * time.Millisecond
+	// If a run reads a buffer's worth within quickRun, the system is asked to fetch more meanwhile: as much as the
 	// run has read, up to mostAhead. A snapshot takes seconds over that much, and a system that is short of memory would drop it first.
 	quickRun, mostAhead = 20 * time.Millisecond, 256 << 10
 )
@@ -53,11 +53,11 @@ func (a *readAhead) follow(now time.Duration, start, end int64) (*run, *runBuffe
 	return nil, nil
 }
 
-// fetched notes that a run has gone to the file, up to an offset. It returns what to ask the system for, if anything.
-func (a *readAhead) fetched(now time.Duration, r *run, buffer *runBuffer, end int64) (from, length int64) {
+// fetched notes that a run has gone to the file for so many bytes, up to an offset. It returns what to ask the system for, if anything.
+func (a *readAhead) fetched(now time.Duration, r *run, buffer *runBuffer, bytes, end int64) (from, length int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	quick, window := now-r.fetched < quickRun, min(r.end-r.start, mostAhead)
+	quick, window := now-r.fetched < quickRun*time.Duration(bytes)/runBufferSize, min(r.end-r.start, mostAhead)
 	if r.buffer, r.fetched = buffer, now; !quick || window < runBufferSize || r.asked-end > window/2 {
 		return 0, 0
 	}
@@ -156,7 +156,7 @@ func (f *blobReader) readInRuns(p []byte, offset int64) (n int, err error) {
 		}
 		n, end = copy(p, b.data), offset+int64(len(b.data))
 	}
-	if from, length := f.ahead.fetched(now, r, b, end); length > 0 {
+	if from, length := f.ahead.fetched(now, r, b, end-offset, end); length > 0 {
 		_ = f.Prefetch(from, length) // it is only advice
 	}
 	return n, err

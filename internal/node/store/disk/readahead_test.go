@@ -106,7 +106,7 @@ func TestOnlyAQuickRunIsFetchedAheadByTheSystem(t *testing.T) {
 		for n := range int64(100) {
 			now, end := time.Duration(n+1)*pause, (n+1)*runBufferSize
 			if r, _ := ahead.follow(now, end-runBufferSize, end); r != nil {
-				if from, length := ahead.fetched(now, r, nil, end); length > mostAhead || length > 0 && from < asked {
+				if from, length := ahead.fetched(now, r, nil, runBufferSize, end); length > mostAhead || length > 0 && from < asked {
 					t.Fatalf("asked for %d bytes at %d, having asked up to %d", length, from, asked)
 				} else if length > 0 {
 					asked = from + length
