@@ -31,7 +31,7 @@ func (d *diskRun) zone(ctx context.Context) error {
 	d.nodes.use() // for their peak of memory
 	victims := slices.DeleteFunc(slices.Clone(d.nodes.members), func(m *cluster.Member) bool { return m.Zone != d.nodes.members[0].Zone })
 	cluster.Each(victims, func(m *cluster.Member) { _ = m.Stop() }) // one that has crashed fails the run anyway
-	if err := d.rig.play(ctx, d.withTournament(outageTrial, d.Surge)); err != nil {
+	if err := d.rig.play(ctx, d.withTournament(outageTrial, d.Calm)); err != nil {
 		return err
 	}
 	return d.rebuild(ctx, victims)

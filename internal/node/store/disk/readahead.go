@@ -14,7 +14,7 @@ const (
 	// A read may skip this much and still belong to a run: values that are dead, or were in the cache.
 	runGap = 16 << 10
 	// There are enough buffers for eight snapshots. One that has not been used for bufferIdle may go to another run.
-	runBufferSize, runBufferCount, bufferIdle = 32 << 10, 2048, 500 * time.Millisecond
+	runBufferSize, runBufferCount, bufferIdle = 24 << 10, 2048, 500 * time.Millisecond
 	// If a run reads a buffer's worth within quickRun, the system is asked to fetch more meanwhile: as much as the
 	// run has read, up to mostAhead. A snapshot takes seconds over that much, and a system that is short of memory would drop it first.
 	quickRun, mostAhead = 20 * time.Millisecond, 256 << 10
@@ -157,7 +157,10 @@ func (f *blobReader) readInRuns(p []byte, offset int64) (n int, err error) {
 		n, end = copy(p, b.data), offset+int64(len(b.data))
 	}
 	if from, length := f.ahead.fetched(now, r, b, end-offset, end); length > 0 {
-		_ = f.Prefetch(from, length) // it is only advice
+		_ = f.readFile.Prefetch(from, length) // it is only advice
 	}
 	return n, err
 }
+
+// Prefetch ignores Pebble's advice, which takes no account of how quick a run is.
+func (*blobReader) Prefetch(_, _ int64) error { return nil }

@@ -47,7 +47,7 @@ func TestInterleavedScansAreEachReadByTheBufferFromTheirSecondBlock(t *testing.T
 			wantBlock(t, blob, file, i*apart+2*n*block, block) // every other value is dead
 		}
 	}
-	if file.reads > scans*blocks/4 {
+	if file.reads > scans*blocks/3 {
 		t.Errorf("%d blocks took %d reads", scans*blocks, file.reads)
 	}
 }

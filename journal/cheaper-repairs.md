@@ -1,0 +1,3 @@
+# Cheaper repairs, restores and backfills
+
+In progress.
