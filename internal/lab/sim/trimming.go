@@ -23,10 +23,7 @@ func trimsStreams(seed uint64) bool { return seed%1_000_000 >= trimmedSeeds }
 // watchHistories comes before the tables' creation is first tried.
 func (c *control) watchHistories() {
 	w := c.w
-	w.histories = &historyWatch{
-		w: w, retention: shortRetention, eras: map[tableEra]*watchedEra{}, logged: map[string]time.Duration{},
-		commits: map[uint64]uint64{}, lastCommits: map[string]uint64{},
-	}
+	w.histories = c.newHistoryWatch()
 	if !trimsStreams(w.history.Seed) {
 		w.histories.retention, w.consumers = time.Hour, c.addStreams()
 		return
@@ -133,7 +130,7 @@ func (h *historyWatch) checkEnding() bool {
 	return h.w.await(Recovers, func() (why string) {
 		for _, m := range h.w.machines {
 			m.disk.Scan(store.Under(store.History.Key()), false, func(key, value []byte) bool {
-				if _, _, at := h.parse(key); len(value) > 0 {
+				if table, _, at := h.parse(key); len(value) > 0 && !h.w.shipper.waitsForClocks(table) {
 					why = fmt.Sprintf("%s still has the row at %v", m.address, at)
 				}
 				return why == ""
