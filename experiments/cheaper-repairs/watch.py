@@ -1,7 +1,26 @@
 #!/usr/bin/env python3
 """watch.py DIR: prints a line a second about the nodes of a "heatsink bench --dir DIR", while they do background work."""
-import glob, json, os, sys, time, urllib.request
+import glob, json, mmap, os, random, sys, threading, time, urllib.request
 
+waits = []
+
+
+def probe():
+    """Reads a block of a file of its own 100 times a second, past the kernel's cache, to show what the disk does to any reader."""
+    path, blocks, block = sys.argv[1] + "/probe", 4096, mmap.mmap(-1, 4096)
+    with open(path, "wb") as f:
+        f.write(os.urandom(blocks * 4096))
+        os.fsync(f.fileno())
+    file = os.open(path, os.O_RDONLY | os.O_DIRECT)
+    os.unlink(path)
+    while True:
+        began = time.perf_counter()
+        os.preadv(file, [block], random.randrange(blocks) * 4096)
+        waits.append(time.perf_counter() - began)
+        time.sleep(0.01)
+
+
+threading.Thread(target=probe, daemon=True).start()
 while not (found := glob.glob(sys.argv[1] + "/*/cluster.json")):
     time.sleep(0.2)
 time.sleep(0.3)
@@ -17,7 +36,7 @@ def measure(node):
         return None
 
 
-print("second, MB/s received or loaded | allowed | cores, MB/s read, written, requests a second")
+print("second, MB/s received or loaded | allowed | cores, MB/s read, written, requests a second | longest outside read, ms")
 last, began = {}, time.time()
 then = began
 while os.path.exists(found[0]):
@@ -29,5 +48,6 @@ while os.path.exists(found[0]):
     allowed, requests = [m.get("background_bytes_per_second", 0) for m in now.values()], sum(rates('requests_total{outcome="done"}'))
     if sum(moved) > 0 or min(allowed, default=1e9) < 5e8 and requests > 1000:
         print(f"{at - began:.0f}", mb(moved) if sum(moved) else "", "|", mb(allowed), f"| {sum(rates('process_cpu_seconds_total')):.1f}",
-              mb([sum(rates("read_bytes:")), sum(rates("write_bytes:"))]), f"{requests / 1000:.0f}k", flush=True)
+              mb([sum(rates("read_bytes:")), sum(rates("write_bytes:"))]), f"{requests / 1000:.0f}k | {1000 * max(waits, default=0):.0f}", flush=True)
     last, then = now, at
+    waits.clear()
