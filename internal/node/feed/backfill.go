@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"heatsink/internal/node/partition"
@@ -11,10 +12,13 @@ import (
 // so small ones are slow, and large ones are bursts. It is halved when the indexes' nodes ask for a long rest, and doubled when they don't.
 const leastPortionBytes, portionBytes = 64 << 10, 256 << 10
 
-// backfills lets one Source at a time take a step, from its reading to its delivery.
+// mostSteps lets one step be read while another is delivered.
+const mostSteps = 2
+
+// backfills lets few Sources at a time take a step, from its reading to its delivery.
 // So a backfill's memory grows neither with the table nor with its number of partitions.
 type backfills struct {
-	stepping  *Source
+	stepping  []*Source
 	restUntil time.Duration // as the indexes' nodes have asked
 	portion   int           // the last one's limit
 	longRest  bool          // they have asked for one since
@@ -35,9 +39,7 @@ func (b *backfills) nextPortion() (bytes int) {
 }
 
 func (b *backfills) release(s *Source) {
-	if b.stepping == s {
-		b.stepping = nil
-	}
+	b.stepping = slices.DeleteFunc(b.stepping, func(other *Source) bool { return other == s })
 }
 
 // A walk is a Source's part in the backfill of one index.
@@ -94,8 +96,8 @@ func (s *Source) fill(now time.Duration) bool {
 		if w.reached.GetIndex() == x.feed.Table {
 			position = w.reached.Next
 		}
-		if turns.stepping == nil && !w.isOver() && partition.FollowsFeeds(st) {
-			turns.stepping = s
+		if w.step == nil && len(turns.stepping) < mostSteps && !w.isOver() && partition.FollowsFeeds(st) {
+			turns.stepping = append(turns.stepping, s)
 			w.step = &step{BackfillStep: partition.NextBackfillStep(st, x.feed, position), sender: x, overtaken: map[string]bool{}}
 			s.readStep(w.step)
 		}
