@@ -83,6 +83,7 @@ wrong answers don't suffer from that. Latencies do.
 - [clocks](clocks.md): the time that most nodes agree on
 - [refilling](refilling.md): what really limited a refill, and why a follower may send a snapshot
 - [repair-deadlines](repair-deadlines.md): how long to wait for a node, how fast to rebuild it, and how far to fill disks
+- [cheaper-repairs](cheaper-repairs.md): a snapshot is written once, a backfill takes long steps, and a backup of all tables keeps the nodes busy
 - [repairs-side-by-side](repairs-side-by-side.md): a refill holds up no other repair, and a long one is dealt out over its zone
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen

@@ -43,4 +43,4 @@ A table that keeps its name in a new cluster then waits about 4 s for late copie
 
 A set ran 50 jobs at once, whatever the cluster's size. It now runs two for each node. In `heatsink-lab scale control --trials backup`, with 600 stand-in nodes and 30,000 tables, **208 nodes were busy, against 138**, in one run each. Control took 1.0 cores, against 0.8.
 
-The aim was every node, so that is a miss, and it isn't traced. Our guess is that the jobs collect at the slowest nodes: a job ends only when its last node has served it, and those that wait for a busy node keep their places. Then a job should be started for each idle node, and not by count.
+The aim was every node, so that is a miss, and it isn't traced. Our guess is that the jobs collect at the slowest nodes: a job ends only when its last node has served it, and those that wait for a busy node keep their places. Then a job should be started for each idle node, and not by count. [It has since been traced](cheaper-repairs.md#a-backup-of-all-tables).

@@ -285,6 +285,8 @@ from the kernel's cache, so that a large machine doesn't hide the disk. It needs
 | `large` | One key of the same table is written 25 times a second, with 390 KB | the same, and how many of its writes are served |
 | `census` | Time to live is turned on for every table, so that every leader reads all its items | the same, and the time until the disks are quiet |
 | `backup` | One table is being backed up | the same, and MB a second |
+| `backfill` | The first table gets a global index of its keys. The index is then compared with the table | the same while that lasts, and entries a second |
+| `restore` | A backup of that table is restored, with the index. Every item and entry is then compared with the source | the same while that lasts, and MB a second until both are active |
 | `refill` | A node returns with an empty disk | the same, and MB a second: under that traffic, and for the whole refill, whose end may have none |
 | `restart` | A node is killed after 10 s of overwriting, and started again | seconds until it is ready |
 | scan (always) | Every table is scanned, in eight segments at once | MB a second |

@@ -64,7 +64,7 @@ A flooded key was at first either open or shut until the next review, 50 ms late
 
 ## Backfill
 
-One partition on each node reads 512 KiB of items at a time, and sends their entries in portions of about a hundred. A write to an item that has been read cancels that item's entry.
+One partition on each node reads 512 KiB of items at a time, and sends their entries in portions of about a hundred. ([Steps and portions have since grown](cheaper-repairs.md#a-backfill).) A write to an item that has been read cancels that item's entry.
 The index's nodes charge their [background budgets](background-work.md), and their receipts say how long to rest.
 
 These runs had a million items and 500 other requests a second, with three nodes, a router and the clients on three cores of a busy machine. Each was made once, and adds to the one above.

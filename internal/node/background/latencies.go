@@ -30,7 +30,8 @@ type tolerance struct {
 var (
 	usualTolerance = tolerance{factor: 1.5, share: 0.015}
 	// Somebody waits for a restore or a new index. This keeps a client's p99 within twice its calm p99, which lies above the tail.
-	bulkTolerance = tolerance{factor: 2.25, share: 0.0075}
+	// The share is small because the drift adds to it: by 1% of requests, if there are 500 a second.
+	bulkTolerance = tolerance{factor: 2.5, share: 0.0025}
 	// Until a repair ends, one more failure can stop a partition, so it doesn't give way for a few milliseconds.
 	// This keeps a client's p99 within 10 ms, of which the router and the network take some, or twice its calm p99.
 	repairTolerance = tolerance{factor: 2.5, least: 8 * time.Millisecond, share: 0.0075}
