@@ -43,7 +43,7 @@ Now a run is read 24 KiB at a time into a buffer of the node's own, and the kern
 | After | 1,030 | 45 | 57 | 5.9 |
 
 **A wrong guess:** we expected half the CPU back from the system calls. With the cache there was no gain in CPU that we could measure. Most of a value's cost is Pebble's block and its place in the cache.
-With 1,024 buffers, a fifth of the blocks found none free. Sizes from 16 to 32 KiB read about as much. The buffers take up to 48 MiB, once a node has sent eight snapshots at a time.
+With 1,024 buffers, up to a fifth of the blocks found none free. Sizes from 16 to 32 KiB read about as much. The buffers take up to 48 MiB, once a node has sent eight snapshots at a time.
 
 ## A backfill
 
@@ -71,7 +71,7 @@ The rest of the cost is that a load goes through the memtable. Having each repli
 |---|--:|
 | As it was. Each node served its 1,200 jobs in turn, so none ended for 105 s, and none could begin | 228 to 263 |
 | The oldest job first | 244 to 304. Jobs ended steadily, but all the later ones were on the same nodes |
-| And tables in the order of their names' hashes | SCALE |
+| And tables in the order of their names' hashes | about 540, on a machine so busy that control lost its elections now and then |
 
 Tables with like names were made together, and so placed together. The new order needs level 5, since release 0.4 goes by names to tell which tables' cuts it may release. The published list is still in the order of names.
 A client's own jobs still share a node alike, so that a small one needn't wait for a large one.
