@@ -210,7 +210,7 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 	turns, unrecorded := m.turnsOf(job), new(segmentList)
 	c := new(coverage)
 	*c = coverage{
-		before: done,
+		before: done, rank: rankOf(job),
 		// Each plan waits for a commit anyway, so that one carries the progress, and no step has to wait.
 		leaders: func(ctx context.Context) (leaders *keyspace.Map[string], err error) {
 			err = m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
@@ -232,11 +232,11 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 // stepBy returns a step that waits for its turn at the node, and keeps what that has done.
 func (c *coverage) stepBy(dial func(string) (wire.BackupAgentClient, error), turns *turns, done *segmentList, step copyStep) func(context.Context, string, keyspace.Range) (uint64, error) {
 	return func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error) {
-		turn := turns.at(address)
-		if err := turn.Acquire(ctx, 1); err != nil {
+		giveBack, err := turns.take(ctx, address, c.rank)
+		if err != nil {
 			return 0, err
 		}
-		defer turn.Release(1)
+		defer giveBack()
 		c.calling.Add(1)
 		defer c.calling.Add(-1)
 		var segment *wire.BackupSegment

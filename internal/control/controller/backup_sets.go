@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -12,8 +14,8 @@ import (
 	"heatsink/internal/sys/level"
 )
 
-// setsKey stands for an access key in the jobs of a set. So a set gets one key's share of the places, and of each node's turns.
-const setsKey = "backup sets"
+// SetsKey stands for an access key in the jobs of a set. So a set gets one key's share of the places, and of each node's turns.
+const SetsKey = "backup sets"
 
 // BackupSets holds the backup set that is being made or deleted. There is one at a time. Its list of tables is in the
 // archive, and the catalog has only a place in that list, which moves in the same commit as starts the members' jobs.
@@ -45,7 +47,7 @@ func (b *BackupSets) IsCurrent(set *wire.BackupSet) bool {
 // Jobs returns those that sets have started.
 func (b *BackupSets) Jobs() (jobs []*wire.BackupJob) {
 	for _, job := range b.backups.jobs {
-		if job.By == setsKey {
+		if job.By == SetsKey {
 			jobs = append(jobs, job)
 		}
 	}
@@ -69,13 +71,23 @@ func (b *BackupSets) begin(set *wire.BackupSet) {
 		if set.Status == wire.BackupSet_CREATING {
 			r.Cut = b.cuts.next()
 		}
+		r.Scattered = b.levels.allows(level.ScatteredSets)
 	})
 }
 
 // willCopy reports whether a set is being made at the cut, and has yet to come to the table.
 func (b *BackupSets) willCopy(table string, cut *wire.Cut) bool {
 	r := b.record
-	return r.Current != nil && r.Current.Status == wire.BackupSet_CREATING && r.Cut == cut.Number && table > r.LastStarted
+	return r.Current != nil && r.Current.Status == wire.BackupSet_CREATING && r.Cut == cut.Number && (r.LastStarted == "" || b.compare(table, r.LastStarted) > 0)
+}
+
+// compare gives the order in which the current set comes to tables. Those with like names were as a rule
+// made together, and so are on the same nodes: in the order of their names, a set would leave the others idle.
+func (b *BackupSets) compare(table, other string) int {
+	if !b.record.Scattered {
+		return strings.Compare(table, other)
+	}
+	return cmp.Or(cmp.Compare(xxhash.Sum64String(table), xxhash.Sum64String(other)), strings.Compare(table, other))
 }
 
 // Save records how far the current set has got. Nil ends the work on it.
@@ -139,7 +151,7 @@ func (b *BackupSets) Tables() (members []*wire.BackupSetMember) {
 			members = append(members, &wire.BackupSetMember{Table: name})
 		}
 	}
-	slices.SortFunc(members, func(a, b *wire.BackupSetMember) int { return strings.Compare(a.Table, b.Table) })
+	slices.SortFunc(members, func(one, other *wire.BackupSetMember) int { return b.compare(one.Table, other.Table) })
 	return members
 }
 
@@ -159,9 +171,9 @@ func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupS
 	backup := &wire.Backup{Id: member.Backup, Name: set.Name, CreatedMs: set.CreatedMs, Table: &wire.Table{Name: member.Table}}
 	switch {
 	case set.Status == wire.BackupSet_DELETING:
-		err = b.backups.Delete(job, setsKey, backup)
+		err = b.backups.Delete(job, SetsKey, backup)
 	case !b.Gone(member):
-		_, err = b.backups.Create(job, setsKey, member.Table, backup)
+		_, err = b.backups.Create(job, SetsKey, member.Table, backup)
 		if err == nil && b.record.Cut != 0 {
 			b.backups.startAt(job, &wire.Cut{Scope: wire.Cut_SET, Number: b.record.Cut})
 			b.update(func(r *wire.BackupSetRecord) { r.LastStarted = member.Table })
