@@ -344,7 +344,7 @@ type HistoryRow struct {
 	Home          uint64 `protobuf:"fixed64,1,opt,name=home,proto3" json:"home,omitempty"`
 	TimestampUs   uint64 `protobuf:"varint,2,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"` // of its last record
 	Hash          uint64 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"` // empty if its writes changed nothing, and it is filed only for their ids
 	Records       uint32 `protobuf:"varint,5,opt,name=records,proto3" json:"records,omitempty"`
 	Patches       []byte `protobuf:"bytes,6,opt,name=patches,proto3" json:"patches,omitempty"`                    // one for each record, oldest first, which turns its new item into its old one
 	CommitUs      uint64 `protobuf:"varint,7,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"` // when its writes count as made, if that is before its first record's timestamp
