@@ -421,6 +421,12 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D660](d660-a-merge-ends-a-stream-early.md) | a merge ended a stream before an acknowledged transaction was in it | fixed |
 | [H661](h661-old-control-stores-a-stream.md) | a stream that was asked for in mid-upgrade was ignored, or crashed the new control at every start | fixed |
 
+**Found in point-in-time recovery, before its release**
+
+| | what happened | state |
+|---|---|---|
+| [D780](d780-a-late-copy-succeeds-after-a-restore.md) | after a restore, a late copy of a cancelled transaction or a needless write took effect | fixed |
+
 **Tools**
 
 | | what happened | state |

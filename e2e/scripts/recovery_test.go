@@ -1,0 +1,20 @@
+package scripts
+
+import (
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+)
+
+func TestNoRetryTakesEffectAgainAfterARestoreToATime(t *testing.T) {
+	play(t, "recovery/retries_across_a_restore.py")
+}
+
+// These have found no wrong restore, and e2e/backup checks restores through faults on every run.
+func TestRestoresToATimeHoldForAnOutsideChecker(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	play(t, "recovery/restores_through_faults.py", "60")
+	play(t, "recovery/restores_from_spoiled_stores.py")
+	play(t, "recovery/restores_of_a_large_backlog.py")
+	play(t, "recovery/histories_that_part.py")
+}
