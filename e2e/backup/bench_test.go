@@ -3,6 +3,9 @@ package backup
 import (
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,4 +62,59 @@ func profiles(first, n int) (items []attributes) {
 		items = append(items, item)
 	}
 	return items
+}
+
+// BenchmarkRestoringToATime restores 100 MB to a time, and then the same items from a backup, on six nodes. The changes since the
+// base are that share of the table, to random items. Each restored table is compared with what was written.
+func BenchmarkRestoringToATime(b *testing.B) {
+	const thousands = 100
+	for _, rate := range []int{4, 10_000} {
+		for _, percent := range []int{10, 100} {
+			b.Run(fmt.Sprintf("backup-rate=%d/changes=%d", rate, percent), func(b *testing.B) {
+				_, cfg := inFolder(b)
+				cfg.Nodes, cfg.Flags = 6, map[cluster.Role][]string{cluster.Node: {fmt.Sprint("--backup-rate=", rate)}, cluster.Control: {"--ship-every=3s"}}
+				s := start(b, cfg)
+				s.createTable("players", 12)
+				want := map[string]attributes{}
+				write := func(n int) {
+					var fills sync.WaitGroup
+					for some := range slices.Chunk(mathrand.Perm(thousands)[:n], (n+9)/10) {
+						var items []attributes
+						for _, thousand := range some {
+							items = append(items, profiles(thousand*1000, 1000)...)
+						}
+						for _, item := range items {
+							want[nameOf(item)] = item
+						}
+						fills.Go(func() { s.fill("players", items) })
+					}
+					fills.Wait()
+				}
+				write(thousands)
+				s.turnOnRecovery("players")
+				write(thousands * percent / 100)
+				at := s.nextSecond()
+				s.awaitRestorable(at, "players")
+				began := time.Now()
+				arn := s.backUp("players")
+				b.Logf("the backup took %v", time.Since(began))
+				timed := func(restore func(table string) error) time.Duration {
+					table, began := rand.Text(), time.Now() // a name that is used again has to wait
+					check(b, restore(table))
+					s.awaitActive(table)
+					took := time.Since(began)
+					s.holds(table, want)
+					return took
+				}
+				var toTime, fromBackup time.Duration
+				for b.Loop() {
+					folded := timed(func(table string) error { _, err := s.restoreTo(at, "players", table); return err })
+					plain := timed(func(table string) error { _, err := s.restore(arn, table); return err })
+					b.Logf("to a time %v, from a backup %v", folded, plain)
+					toTime, fromBackup = toTime+folded, fromBackup+plain
+				}
+				b.ReportMetric(toTime.Seconds()/fromBackup.Seconds(), "times-a-backup's")
+			})
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 )
 
@@ -57,6 +58,9 @@ func TestTheCallsOfRecoveryAnswerAsDynamoDBsDo(t *testing.T) {
 	}
 
 	before := s.fill("players", profiles(0, 50))
+	for _, at := range []client.Hash{1 << 61, 1 << 62, 3 << 62} { // so that each partition of a copy takes several segments of the base
+		s.await("the table has split", func() bool { return s.operator.Split(s.ctx, "players", at) == nil })
+	}
 	s.turnOnRecovery("players")
 	good := s.nextSecond()
 	after := s.fill("players", profiles(0, 60))
@@ -124,6 +128,9 @@ func TestABadDeployIsUndoneAndNoRetryAppliesTwice(t *testing.T) {
 		actions := []types.TransactWriteItem{{Update: &types.Update{
 			TableName: new("vaults"), Key: key("ann", 0), UpdateExpression: new("ADD n :n"), ExpressionAttributeValues: attributes{":n": number(1)},
 		}}, {ConditionCheck: &types.ConditionCheck{TableName: new("players"), Key: key(fmt.Sprint("ban", n), 0), ConditionExpression: new("attribute_not_exists(pk)")}}}
+		if n%4 >= 2 { // in one partition
+			actions[1].ConditionCheck.TableName, actions[1].ConditionCheck.Key = new("vaults"), key("ann", 1)
+		}
 		actions[0], actions[n%2] = actions[n%2], actions[0]
 		_, err := s.db.TransactWriteItems(s.ctx, &dynamodb.TransactWriteItemsInput{TransactItems: actions, ClientRequestToken: new(fmt.Sprint("payment", n))})
 		check(t, err)

@@ -15,12 +15,15 @@ import (
 // A row's ids are one log entry's records, as a packer writes them, after their length. So several rows' can be joined end to end.
 
 // idsOf takes one item's command.
-func idsOf(cmd *wire.WriteCommand) []byte {
-	if len(cmd.RequestId) == 0 {
-		return protowire.AppendBytes(nil, cmd.Records)
+func idsOf(cmd *wire.WriteCommand) (ids []byte) {
+	if len(cmd.RequestId) > 0 {
+		var room [128]byte
+		ids = protowire.AppendBytes(ids, new(packer).pack(room[:0], recordOf(cmd)))
 	}
-	var room [128]byte
-	return protowire.AppendBytes(nil, new(packer).pack(room[:0], recordOf(cmd)))
+	if len(cmd.Records) > 0 {
+		ids = protowire.AppendBytes(ids, cmd.Records)
+	}
+	return ids
 }
 
 // recordsInIDs leaves out bars, since one could be loaded over a result.
