@@ -94,6 +94,8 @@ wrong answers don't suffer from that. Latencies do.
 - [imports](imports.md): an import makes its own table, and each run fences the ones before it (K11)
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [restored-tables](restored-tables.md): request IDs that travel with their items, and one rule for a table that lacks some (K19, D280, H87, H184)
+- [restores-to-a-time](restores-to-a-time.md): changes that are folded in as a base is loaded, request IDs in the history, and which table a name means
+- [exports-and-imports](exports-and-imports.md): both as folds, with their progress in the store
 - [backup-writers](backup-writers.md): who may write and delete in a store that a copy of the cluster shares (K12, D341)
 - [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions
 - [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete

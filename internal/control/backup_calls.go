@@ -88,3 +88,17 @@ func (s *service) ListTimelines(ctx context.Context, request *wire.TimelinesRequ
 func (s *service) FindRestorePoint(ctx context.Context, point *wire.RestorePoint) (*wire.Backup, error) {
 	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) { return m.Pasts.FindRestorePoint(ctx, point) })
 }
+
+func (s *service) StartTransfer(ctx context.Context, request *wire.TransferRequest) (*wire.Transfer, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Transfer, error) {
+		return m.Transfers.Start(ctx, client.OriginOf(ctx), request)
+	})
+}
+
+func (s *service) DescribeTransfer(ctx context.Context, name *wire.TransferName) (*wire.Transfer, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Transfer, error) { return m.Transfers.Describe(ctx, name) })
+}
+
+func (s *service) ListTransfers(ctx context.Context, request *wire.ListTransfersRequest) (*wire.TransferList, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.TransferList, error) { return m.Transfers.List(ctx, request) })
+}

@@ -46,6 +46,9 @@ type Config struct {
 	// backups ran, bystanders' p99 was about twice its calm value. See journal/backups.md.
 	Backups   string        `placeholder:"URL" help:"Where backups go: file:///PATH, a folder that control and every node share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
 	ShipEvery time.Duration `default:"1m" help:"How often the changes of tables with point-in-time recovery go to --backups. Each time costs every partition of theirs a log entry."`
+	// Exports lets tables be exported and imported. It is empty by default because any table's admin can then read and write there.
+	// List a place when other systems need a table's items, or have items to give. See journal/exports-and-imports.md.
+	Exports []string `placeholder:"URL" help:"The places that exports and imports may use, in the form of --backups. A caller's S3Bucket is a bucket's name, or the last part of a folder's."`
 
 	TableMetrics int `default:"20" help:"How many of the busiest tables, and of those worst off, get metrics of their own. With 0, no metric names a table."`
 
@@ -74,6 +77,10 @@ func Run(ctx context.Context, cfg Config) error {
 	store, err := backups.OpenStore(ctx, cfg.Backups)
 	if err != nil {
 		return fmt.Errorf("--backups: %w", err)
+	}
+	places, err := backups.OpenPlaces(ctx, cfg.Exports, cfg.Backups)
+	if err != nil {
+		return fmt.Errorf("--exports: %w", err)
 	}
 	listener, err := listen.TCP(cfg.Listen, listen.ForMembers())
 	if err != nil {
@@ -106,7 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer func() { _ = elected.Close() }() // likewise
 
-	s := &service{cfg: cfg, secrets: keys, member: member, peers: elected, backups: store, level: client.KeepLevel(keys.Folder(cfg.Dir))}
+	s := &service{cfg: cfg, secrets: keys, member: member, peers: elected, backups: store, places: places, level: client.KeepLevel(keys.Folder(cfg.Dir))}
 	relay.service = s
 	wire.RegisterControlServer(server, s)
 	wire.RegisterRelayServer(server, relay)

@@ -58,6 +58,7 @@ type service struct {
 	metrics *metrics
 	level   *client.LevelKeeper
 	backups *backups.Store // nil without --backups
+	places  backups.Places
 	leader  atomic.Pointer[leader]
 	opening atomic.Pointer[chan struct{}] // closed once the latest term is being served, or has failed to begin
 	time    timekeeper
@@ -87,6 +88,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l.sender.level, l.sender.peers = s.level.Gate, s.peers
 	l.sender.others = slices.DeleteFunc(slices.Clone(s.cfg.Control), func(address string) bool { return address == s.cfg.Advertise })
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
+	l.backups.Transfers.Use(s.places, s.time.date)
 	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date, s.cfg.Control...)
 	l.shipper = backups.NewShipper(l.backups, s.cfg.ShipEvery, s.time.date)
 	var managing sync.WaitGroup

@@ -14,10 +14,14 @@ import (
 // readsInLoad is how many bytes of changes can be read for the work of loading one, which three replicas log and store.
 const readsInLoad = 16
 
+func (a *Agent) payForChanges(ctx context.Context, bytes int) error {
+	return a.pay(ctx, bytes/readsInLoad)
+}
+
 // loadFolded is Load for a restore to a time. It succeeds if it gets through the first segment, so that a split costs no more than in any restore.
 func (a *Agent) loadFolded(ctx context.Context, from *archive.Archive, req *wire.LoadRequest) (*wire.LoadResult, error) {
 	segments := append([]*wire.BackupSegment{req.Segment}, req.Fold.LaterSegments...)
-	host := fold.Host{Forget: a.node.ForgetIDs, Pay: func(ctx context.Context, bytes int) error { return a.pay(ctx, bytes/readsInLoad) }}
+	host := fold.Host{Forget: a.node.ForgetIDs, Pay: a.payForChanges}
 	f := fold.New(shipped.In(from), host, segments, req.Fold.Sections, req.Fold.AtS)
 
 	all := keyspace.Range{First: segments[0].First, Last: segments[len(segments)-1].Last}

@@ -5,6 +5,7 @@
 //	sets/ID           the summary of a wire.BackupSet, whose list is under data/ID
 //	restoring/DATE    random bytes, which change while a cluster restores from the scheduled set of that date
 //	restores/ID.JOB   random bytes, which change each minute while a cluster restores that backup
+//	transfers/…/ID    a SHA-256, and then the wire.Transfer of an export or import that has ended. Until then it has notes under data/ID
 //	deleted/ID        empty: the backup has been deleted, whatever a late writer does
 //	USED              empty: a backup has been published here
 //

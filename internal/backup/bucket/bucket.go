@@ -25,7 +25,7 @@ type Bucket interface {
 	// Modified returns when the object was put, by the store's clock. That may be rounded down to the second,
 	// and may be far from any other clock: it tells that an object has changed, and never how old it is.
 	Modified(ctx context.Context, name string) (time.Time, error)
-	// List returns the size of every object under the folder, however deep, by its full name.
+	// List returns the size of every object under the folder, however deep, by its full name. The folder "." is the whole bucket.
 	List(ctx context.Context, folder string) (map[string]int64, error)
 	// Delete succeeds also if there is no such object.
 	Delete(ctx context.Context, name string) error

@@ -143,7 +143,7 @@ func (b *s3Bucket) Modified(ctx context.Context, name string) (time.Time, error)
 }
 
 func (b *s3Bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
-	return b.list(ctx, folder+"/")
+	return b.list(ctx, strings.TrimPrefix(folder+"/", "./"))
 }
 
 func (b *s3Bucket) list(ctx context.Context, prefix string) (map[string]int64, error) {

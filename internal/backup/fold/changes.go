@@ -18,11 +18,12 @@ type changes struct {
 	segments []*wire.BackupSegment
 	sections []*wire.ShippedSection
 	second   int64
+	after    int64 // those of this second and earlier ones are left out
 }
 
 func (c changes) has(row *wire.HistoryRow) bool {
 	i := sort.Search(len(c.segments), func(i int) bool { return c.segments[i].Last >= row.Hash })
-	return i < len(c.segments) && row.Hash >= c.segments[i].First && shipped.Applies(row, c.segments[i], c.second)
+	return i < len(c.segments) && row.Hash >= c.segments[i].First && shipped.Applies(row, c.segments[i], c.second) && shipped.SecondOf(row.CommitUs) > c.after
 }
 
 // each visits, in no order, those in the sections that are wanted when their turn comes.
@@ -38,7 +39,7 @@ func (c changes) each(ctx context.Context, wanted func(*wire.ShippedSection) boo
 	for left := c.sections; len(left) > 0 || underWay > 0; {
 		if len(left) > 0 && underWay < readsAtOnce {
 			section := left[0]
-			if left = left[1:]; wanted(section) {
+			if left = left[1:]; shipped.SecondOf(section.EarliestCommitUs) <= c.second && shipped.SecondOf(section.LatestUs) > c.after && wanted(section) {
 				underWay++
 				go func() {
 					rows, err := c.store.Rows(ctx, section)

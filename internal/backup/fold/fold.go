@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -67,21 +68,17 @@ func appendPlace(to []byte, hash uint64, key []byte) []byte {
 
 func (p place) hash() uint64 { return binary.BigEndian.Uint64([]byte(p[:8])) }
 
+func (p place) entry() item.Entry { return item.Entry{Hash: p.hash(), Key: item.Key(p[8:])} }
+
 // A change is the last that a restore takes of one item.
 type change struct {
 	at          place
 	timestampUs uint64
+	commitUs    uint64
 	item        item.Item // empty if it was deleted
 }
 
 func (c change) bytes() int { return len(c.at) + len(c.item) + changeOverhead }
-
-func (c change) appendTo(chunk item.Packed) item.Packed {
-	if len(c.item) == 0 {
-		return chunk
-	}
-	return chunk.Append(item.Entry{Hash: c.at.hash(), Key: item.Key(c.at[8:]), Item: c.item})
-}
 
 // New returns a fold that has read nothing. The segments are narrowed to the hashes that are wanted.
 func New(store *shipped.Store, host Host, segments []*wire.BackupSegment, sections []*wire.ShippedSection, second int64) *Fold {
@@ -93,24 +90,44 @@ func New(store *shipped.Store, host Host, segments []*wire.BackupSegment, sectio
 
 // Items takes a segment's files, and returns its hashes' items as they were at the second. It must be called for each segment in turn.
 func (f *Fold) Items(ctx context.Context, hashes keyspace.Range, base Chunks) Chunks {
-	return func(yield func(item.Packed, error) bool) {
-		m := merger{fold: f, yield: yield}
-		if err := m.run(ctx, hashes, base); err != nil && !m.stopped {
-			yield(nil, err)
+	return inChunks(func(add func(item.Entry) error) error {
+		return f.merge(ctx, hashes, base, func(e item.Entry, c *change) error {
+			if c != nil {
+				e.Item = c.item
+			}
+			if len(e.Item) == 0 {
+				return nil
+			}
+			return add(e)
+		})
+	})
+}
+
+// A Difference is an item that has changed between two seconds. It has at least one of its states.
+type Difference struct {
+	Key      item.Key
+	Old, New item.Item
+	CommitUs uint64 // of its last change
+}
+
+// Since leaves out the changes up to an earlier second. It must come before any other call, and only Differences may follow.
+func (f *Fold) Since(second int64) *Fold {
+	f.changes.after = second
+	return f
+}
+
+// Differences is like Items, but takes the items of the second that Since was given.
+func (f *Fold) Differences(ctx context.Context, hashes keyspace.Range, old Chunks, visit func(Difference) error) error {
+	return f.merge(ctx, hashes, old, func(e item.Entry, c *change) error {
+		if c == nil || len(e.Item)+len(c.item) == 0 {
+			return nil
 		}
-	}
+		return visit(Difference{e.Key, e.Item, c.item, c.commitUs})
+	})
 }
 
-// A merger is one call of Items.
-type merger struct {
-	fold    *Fold
-	yield   func(item.Packed, error) bool
-	chunk   item.Packed
-	changed place // the last that a change has been passed on for
-	stopped bool  // by whoever takes the chunks
-}
-
-func (m *merger) run(ctx context.Context, hashes keyspace.Range, base Chunks) error {
+// merge visits, in order, each item that is in the base or has changed. The entry has no item unless it is in the base.
+func (f *Fold) merge(ctx context.Context, hashes keyspace.Range, base Chunks, visit func(item.Entry, *change) error) error {
 	var at, previous []byte
 	for entries, err := range base {
 		for err == nil && len(entries) > 0 {
@@ -121,36 +138,31 @@ func (m *merger) run(ctx context.Context, hashes keyspace.Range, base Chunks) er
 			if at, previous = appendPlace(previous[:0], e.Hash, e.Key), at; !whole || bytes.Compare(previous, at) >= 0 {
 				return fmt.Errorf("%w: a file of a base doesn't hold whole items in order", archive.ErrDamaged)
 			}
-			err = m.take(ctx, at, e)
+			changed := false
+			err = f.takeChanges(ctx, func(p place) bool { return string(p) <= string(at) }, func(c *change) error {
+				if changed = string(c.at) == string(at); changed {
+					return visit(e, c)
+				}
+				return visit(c.at.entry(), c)
+			})
+			if err == nil && !changed {
+				err = visit(e, nil)
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if err := m.addChanges(ctx, func(p place) bool { return p.hash() <= hashes.Last }); err != nil {
-		return err
-	}
-	return m.flush(1)
+	return f.takeChanges(ctx, func(p place) bool { return p.hash() <= hashes.Last }, func(c *change) error { return visit(c.at.entry(), c) })
 }
 
-// take passes on the changes up to one of the base's items, and that item unless it has changed.
-func (m *merger) take(ctx context.Context, at []byte, e item.Entry) error {
-	err := m.addChanges(ctx, func(p place) bool { return string(p) <= string(at) })
-	if err == nil && string(m.changed) != string(at) {
-		m.chunk = m.chunk.Append(e)
-		err = m.flush(chunkBytes)
-	}
-	return err
-}
-
-// addChanges passes on changes for as long as their places are due.
-func (m *merger) addChanges(ctx context.Context, due func(place) bool) (err error) {
-	for f := m.fold; err == nil; {
+// takeChanges passes on changes for as long as their places are due.
+func (f *Fold) takeChanges(ctx context.Context, due func(place) bool, take func(*change) error) (err error) {
+	for err == nil {
 		switch {
 		case len(f.ready) > 0 && due(f.ready[0].at):
-			m.chunk, m.changed = f.ready[0].appendTo(m.chunk), f.ready[0].at
+			err = take(&f.ready[0])
 			f.ready[0], f.ready = change{}, f.ready[1:]
-			err = m.flush(chunkBytes)
 		case len(f.ready) == 0 && !f.all && due(f.end):
 			err = f.gather(ctx)
 		default:
@@ -160,15 +172,26 @@ func (m *merger) addChanges(ctx context.Context, due func(place) bool) (err erro
 	return err
 }
 
-func (m *merger) flush(leastBytes int) error {
-	if len(m.chunk) < leastBytes {
-		return nil
+var errNotWanted = errors.New("no more chunks are wanted")
+
+// inChunks yields the entries that fill adds, and then its error.
+func inChunks(fill func(add func(item.Entry) error) error) Chunks {
+	return func(yield func(item.Packed, error) bool) {
+		var chunk item.Packed
+		err := fill(func(e item.Entry) error {
+			if chunk = chunk.Append(e); len(chunk) < chunkBytes {
+				return nil
+			}
+			full := chunk
+			if chunk = nil; !yield(full, nil) {
+				return errNotWanted
+			}
+			return nil
+		})
+		if err != errNotWanted {
+			yield(chunk, err)
+		}
 	}
-	chunk := m.chunk
-	if m.chunk, m.stopped = nil, !m.yield(chunk, nil); m.stopped {
-		return context.Canceled
-	}
-	return nil
 }
 
 // gather finds the last changes of as many items as fit, from the end of those that were gathered before.
@@ -186,7 +209,7 @@ func (f *Fold) gather(ctx context.Context) error {
 			f.host.Forget(&f.forgotten, row.Ids)
 		}
 		if old := found.last[place(at)]; row.TimestampUs > old.timestampUs {
-			found.put(change{place(at), row.TimestampUs, row.Item})
+			found.put(change{place(at), row.TimestampUs, row.CommitUs, row.Item})
 		}
 		if found.bytes > f.maxBytes {
 			found.shrinkTo(f.maxBytes * 3 / 4)

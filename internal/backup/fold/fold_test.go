@@ -89,7 +89,10 @@ func (l *life) itemsAfter(counts func(*wire.HistoryRow) bool) (items item.Packed
 		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(last)) {
-		items = last[at].appendTo(items)
+		if e := at.entry(); len(last[at].item) > 0 {
+			e.Item = last[at].item
+			items = items.Append(e)
+		}
 	}
 	return items
 }
@@ -199,6 +202,44 @@ func TestAFoldFailsIfAFileIsNotAsItWasWritten(t *testing.T) {
 		check(t, damage())
 		if _, _, err := l.drain(t.Context(), l.fold(l.to, keyspace.All, forgetNothing)); !errors.Is(err, archive.ErrDamaged) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestTheDifferencesBetweenTwoSecondsLeadFromOneToTheOther(t *testing.T) {
+	for seed := range uint64(5) {
+		l := live(t, rand.New(rand.NewPCG(seed, 3)))
+		from, to := shipped.SecondOf(l.rows[300].TimestampUs), shipped.SecondOf(l.rows[400].TimestampUs)
+		stateAt := func(second int64) map[place]change {
+			last := map[place]change{}
+			for _, row := range l.rows {
+				if shipped.SecondOf(row.CommitUs) <= second {
+					last[place(appendPlace(nil, row.Hash, row.Key))] = change{item: row.Item, commitUs: row.CommitUs}
+				}
+			}
+			return last
+		}
+		var got, want []string
+		show := func(d Difference) string {
+			return fmt.Sprintf("%q %q %q %d", []byte(d.Key), []byte(d.Old), []byte(d.New), d.CommitUs)
+		}
+		before, after := stateAt(from), stateAt(to)
+		for _, at := range slices.Sorted(maps.Keys(after)) {
+			if old, c := before[at], after[at]; c.commitUs != old.commitUs && len(old.item)+len(c.item) > 0 {
+				want = append(want, show(Difference{at.entry().Key, old.item, c.item, c.commitUs}))
+			}
+		}
+		old, changes := l.fold(from, keyspace.All, forgetNothing), l.fold(to, keyspace.All, forgetNothing).Since(from)
+		old.maxBytes, changes.maxBytes = 30*changeOverhead, 20*changeOverhead
+		for _, s := range l.segments {
+			hashes := keyspace.Range{First: s.First, Last: s.Last}
+			check(t, changes.Differences(t.Context(), hashes, old.Items(t.Context(), hashes, l.base), func(d Difference) error {
+				got = append(got, show(d))
+				return nil
+			}))
+		}
+		if !slices.Equal(got, want) || len(want) == 0 {
+			t.Errorf("seed %d:\ngot  %v\nwant %v", seed, got, want)
 		}
 	}
 }

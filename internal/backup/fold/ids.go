@@ -23,26 +23,19 @@ func (c changes) mayBeRepeated(commitUs uint64) bool {
 
 // RecentIDs returns those of all the segments' recent changes, as a wire.LoadCommand takes them. Each entry has one log entry's, so that it fits in another.
 func (f *Fold) RecentIDs(ctx context.Context) Chunks {
-	return func(yield func(item.Packed, error) bool) {
-		m := merger{yield: yield}
+	return inChunks(func(add func(item.Entry) error) error {
 		recent := func(s *wire.ShippedSection) bool { return f.changes.mayBeRepeated(s.LatestUs) }
-		err := f.changes.each(ctx, recent, func(row *wire.HistoryRow) error {
-			for ids := row.Ids; len(ids) > 0 && f.changes.mayBeRepeated(row.CommitUs); {
+		return f.changes.each(ctx, recent, func(row *wire.HistoryRow) (err error) {
+			for ids := row.Ids; err == nil && len(ids) > 0 && f.changes.mayBeRepeated(row.CommitUs); {
 				_, n := protowire.ConsumeBytes(ids)
 				if n < 0 {
 					return fmt.Errorf("%w: a change's request IDs are cut short", archive.ErrDamaged)
 				}
-				m.chunk, ids = m.chunk.Append(item.Entry{Hash: row.Hash, Item: ids[:n]}), ids[n:]
+				err, ids = add(item.Entry{Hash: row.Hash, Item: ids[:n]}), ids[n:]
 			}
-			return m.flush(chunkBytes)
+			return err
 		})
-		if err == nil {
-			err = m.flush(1)
-		}
-		if err != nil && !m.stopped {
-			yield(nil, err)
-		}
-	}
+	})
 }
 
 // Forgotten returns the dates of the other changes' writes, at least for the segments whose Items have been read.

@@ -45,6 +45,9 @@ func (s *Store) NewPacker(line uint64, shelf uint32, round uint64) *Packer {
 	return &Packer{store: s, folder: batchFolder(line, shelf, round)}
 }
 
+// NewPackerIn returns one for sections that are no part of any history.
+func (s *Store) NewPackerIn(folder string) *Packer { return &Packer{store: s, folder: folder} }
+
 func (p *Packer) add(ctx context.Context, m message) (*wire.StoredPart, error) {
 	offset := len(p.data)
 	if offset == 0 {

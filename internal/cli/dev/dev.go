@@ -77,6 +77,11 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 }
 
 func serve(ctx context.Context, cfg Config, binary string, temporary bool, out io.Writer) error {
+	folder := filepath.Join(cfg.Dir, "exports")
+	exports, err := bucket.FolderURL(folder)
+	if err := cmp.Or(err, os.MkdirAll(folder, 0o700)); err != nil {
+		return err
+	}
 	began := time.Now()
 	fmt.Fprintf(out, "Starting a cluster in %s\n", cfg.Dir)
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
@@ -84,7 +89,7 @@ func serve(ctx context.Context, cfg Config, binary string, temporary bool, out i
 	c, err := cluster.Start(starting, cluster.Config{
 		Binary: binary, Dir: cfg.Dir, Controls: cfg.Controls, Nodes: cfg.Nodes, Routers: cfg.Routers,
 		Ceiling: cfg.Ceiling, Port: cfg.Port, AccessKey: cfg.AccessKey, SecretKey: cfg.SecretKey, Backups: cfg.Backups,
-		Flags: map[cluster.Role][]string{cluster.Control: {"--merge-after", cfg.MergeAfter.String()}, cluster.Router: {"--accept-writes-without-id"}},
+		Flags: map[cluster.Role][]string{cluster.Control: {"--exports", exports, "--merge-after", cfg.MergeAfter.String()}, cluster.Router: {"--accept-writes-without-id"}},
 	})
 	if err != nil {
 		if ctx.Err() != nil {

@@ -17,6 +17,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/data/itemfile"
 )
 
 // A file holds items, one to a line, gzipped.
@@ -45,7 +47,7 @@ func Open(dir string) (*Export, error) {
 	err := filepath.WalkDir(withManifests(dir)+"/", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
-		case slices.Contains(ownFiles, entry.Name()):
+		case slices.Contains(itemfile.OwnFiles, entry.Name()):
 			homes = append(homes, filepath.Dir(path))
 		case strings.HasSuffix(path, ".json.gz") && !strings.HasPrefix(entry.Name(), "._"): // macOS leaves such a twin of each file in an archive
 			export.files = append(export.files, file{path: path})

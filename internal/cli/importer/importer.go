@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"heatsink/internal/data/itemfile"
 )
 
 // windowsAtOnce are being written, each in several batches at once. So many may be written again after a crash.
@@ -77,7 +79,7 @@ func (im *Import) load(ctx context.Context, d *destination, c contents) error {
 		}
 		var entries []entry
 		for i, line := range w.lines {
-			p, err := parseLine(line.text)
+			p, err := itemfile.ParseLine(line.text)
 			if err != nil {
 				return errFileChanged
 			} else if at := first + int64(i); !c.replaced.has(at) {

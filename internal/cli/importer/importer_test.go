@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/client"
+	"heatsink/internal/data/itemfile"
 )
 
 // writeExport lays out an export as DynamoDB does, with a file of each of these lengths.
@@ -37,7 +38,7 @@ func writeExport(t *testing.T, lengths ...int) (dir string, paths []string) {
 		check(t, f.measure())
 		fmt.Fprintf(&manifest, `{"itemCount":%d,"md5Checksum":%q,"etag":"-","dataFileS3Key":"AWSDynamoDB/x/data/%d.json.gz"}`+"\n", n, f.md5, i)
 	}
-	check(t, os.WriteFile(filepath.Join(data, "..", manifestName), manifest.Bytes(), 0o600))
+	check(t, os.WriteFile(filepath.Join(data, "..", itemfile.ManifestName), manifest.Bytes(), 0o600))
 	return dir, paths
 }
 
@@ -140,7 +141,7 @@ func TestAnImportGoesOnWhereItStopped(t *testing.T) {
 }
 
 func TestWhatIsNotAWholeExportIsRefused(t *testing.T) {
-	withoutManifest := func(path string) error { return os.Remove(filepath.Join(path, "..", "..", manifestName)) }
+	withoutManifest := func(path string) error { return os.Remove(filepath.Join(path, "..", "..", itemfile.ManifestName)) }
 	for _, c := range []struct {
 		want  string
 		spoil func(path string) error

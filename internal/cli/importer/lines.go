@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
@@ -17,23 +16,13 @@ import (
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
-	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
+	"heatsink/internal/data/itemfile"
 	"heatsink/internal/rpc/wire"
 )
 
-// maxLine has room for an item of 400 KB, however much larger its JSON is.
-const maxLine = 16 << 20
-
 const readSize = 64 << 10
-
-// asText drops a byte order mark, and turns the UTF-16 that one announces into UTF-8. It leaves other bytes as they are.
-func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
-
-var errNotUnicode = errors.New("it has bytes that are not UTF-8, or half of a surrogate pair: save the file as UTF-8")
 
 // readJSON reads a small file that holds one value.
 func readJSON(path string, into any) error {
@@ -42,9 +31,9 @@ func readJSON(path string, into any) error {
 		return err
 	}
 	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(asText(f), maxLine))
+	text, err := io.ReadAll(io.LimitReader(itemfile.AsText(f), itemfile.MaxLine))
 	if err == nil && item.CheckUnicode(text) != nil {
-		err = errNotUnicode
+		err = itemfile.ErrNotUnicode
 	} else if err == nil {
 		err = json.Unmarshal(text, into)
 	}
@@ -82,35 +71,12 @@ func (f file) eachLine(ctx context.Context, read *atomic.Int64, take func(line i
 	if err != nil {
 		return fmt.Errorf("it isn't a gzipped file: %w", err)
 	}
-	lines := bufio.NewScanner(asText(unzipped))
-	lines.Buffer(make([]byte, readSize), maxLine)
-	line := int64(1)
-	for ; lines.Scan(); line++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-			continue
-		} else if lines.Err() != nil { // a file that is cut short ends in half a line
-			break
-		} else if err := cmp.Or(ctx.Err(), take(line, lines.Bytes())); err != nil {
-			return err
-		}
-	}
-	if err := lines.Err(); err != nil {
-		return fmt.Errorf("line %d: %w", line, err)
+	if err := itemfile.EachLine(unzipped, func(line int64, text []byte) error { return cmp.Or(ctx.Err(), take(line, text)) }); err != nil {
+		return err
 	} else if base64.StdEncoding.EncodeToString(sum.Sum(nil)) != f.md5 {
 		return errFileChanged
 	}
 	return nil
-}
-
-func parseLine(line []byte) (p put, err error) {
-	if err = json.Unmarshal(line, &p); err != nil && bytes.ContainsRune(line, '\r') {
-		err = errors.New("it has a carriage return without a line feed: end each line with LF or CRLF")
-	} else if err != nil {
-		err = fmt.Errorf(`each line must be one {"Item":{...}}, in DynamoDB JSON, and this one is %.60q: %w`, line, err)
-	} else if p.Item == nil {
-		err = errors.New("it has no Item: only a full export can be imported, not an incremental one")
-	}
-	return p, err
 }
 
 // contents are what a reading of the whole export has found.
@@ -133,7 +99,11 @@ func (e *Export) checkItems(ctx context.Context, table *wire.Table, read *atomic
 	err = e.eachWindow(ctx, read, runtime.GOMAXPROCS(0), func(_ context.Context, w window) error {
 		hashes, units := make([]keyHash, len(w.lines)), int64(0)
 		for i, line := range w.lines {
-			it, key, err := checkLine(line.text, schema, indexes)
+			var key item.Key
+			it, err := itemfile.ParseJSON(line.text)
+			if err == nil {
+				key, err = itemfile.Check(it, schema, indexes)
+			}
 			if err != nil {
 				return fmt.Errorf("line %d: %w", line.number, err)
 			}
@@ -155,22 +125,4 @@ func (e *Export) checkItems(ctx context.Context, table *wire.Table, read *atomic
 		return c, err
 	}
 	return c, e.checkCounts(c)
-}
-
-func checkLine(text []byte, schema item.Schema, indexes []index.Index) (item.Item, item.Key, error) {
-	p, err := parseLine(text)
-	if item.CheckUnicode(text) != nil {
-		return nil, nil, errNotUnicode
-	} else if err != nil {
-		return nil, nil, err
-	}
-	it, err := item.ParseItem(p.Item)
-	if err != nil {
-		return nil, nil, fmt.Errorf("its Item is not valid DynamoDB JSON: %w", err)
-	}
-	key, err := schema.KeyOfItem(it)
-	if err != nil {
-		return nil, nil, fmt.Errorf("it doesn't fit the keys that were given for the table: %w", err)
-	}
-	return it, key, cmp.Or(it.Validate(), index.CheckPut(indexes, it))
 }

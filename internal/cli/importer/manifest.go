@@ -11,14 +11,9 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+
+	"heatsink/internal/data/itemfile"
 )
-
-// DynamoDB lists an export's files of items in one manifest, and describes the export in the other.
-const manifestName, summaryName = "manifest-files.json", "manifest-summary.json"
-
-// ownFiles are what DynamoDB puts beside an export's folder of data. It writes _started first, and the manifests last.
-// Any of them shows that the export wasn't made by hand, and so isn't whole without its list of files.
-var ownFiles = []string{"_started", manifestName, summaryName, "manifest-files.md5", "manifest-summary.md5"}
 
 type summary struct {
 	ItemCount                *int64
@@ -28,7 +23,7 @@ type summary struct {
 // withManifests returns the whole export's folder if it is given that of its data, whose files alone can't show that all are there.
 func withManifests(dir string) string {
 	above := filepath.Join(dir, "..")
-	hasOwnFile := slices.ContainsFunc(ownFiles, func(name string) bool {
+	hasOwnFile := slices.ContainsFunc(itemfile.OwnFiles, func(name string) bool {
 		_, err := os.Stat(filepath.Join(above, name))
 		return err == nil
 	})
@@ -40,21 +35,21 @@ func withManifests(dir string) string {
 
 func (e *Export) checkManifests(dir string) error {
 	var s summary
-	switch err := readJSON(filepath.Join(dir, summaryName), &s); {
+	switch err := readJSON(filepath.Join(dir, itemfile.SummaryName), &s); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
 	case cmp.Or(s.ExportType, "FULL_EXPORT") != "FULL_EXPORT":
-		return fmt.Errorf("%s says that this is an %s: only a full export can be imported", summaryName, s.ExportType)
+		return fmt.Errorf("%s says that this is an %s: only a full export can be imported", itemfile.SummaryName, s.ExportType)
 	case cmp.Or(s.OutputFormat, "DYNAMODB_JSON") != "DYNAMODB_JSON":
-		return fmt.Errorf("%s says that the export's format is %s: export the table as DYNAMODB_JSON", summaryName, s.OutputFormat)
+		return fmt.Errorf("%s says that the export's format is %s: export the table as DYNAMODB_JSON", itemfile.SummaryName, s.OutputFormat)
 	default:
 		e.summary = &s
 	}
-	err := e.checkFiles(filepath.Join(dir, manifestName))
+	err := e.checkFiles(filepath.Join(dir, itemfile.ManifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s has no %s, so the export was unfinished, or only part of it was copied. "+
-			`Wait until "aws dynamodb describe-export" says COMPLETED, and copy it again`, dir, manifestName)
+			`Wait until "aws dynamodb describe-export" says COMPLETED, and copy it again`, dir, itemfile.ManifestName)
 	}
 	return err
 }
@@ -66,7 +61,7 @@ func (e *Export) checkCounts(c contents) error {
 		return errors.New("the export's files hold no items, and it has no manifest to show that its table was empty")
 	case e.summary == nil:
 	case e.summary.ItemCount != nil && *e.summary.ItemCount != c.items:
-		return fmt.Errorf("%s counts %d items, but the files hold %d: copy the export again", summaryName, *e.summary.ItemCount, c.items)
+		return fmt.Errorf("%s counts %d items, but the files hold %d: copy the export again", itemfile.SummaryName, *e.summary.ItemCount, c.items)
 	case c.replaced.count > 0:
 		return fmt.Errorf("%d of the export's %d items have the key of another, and would be lost: give the keys that its table has. Is there a sort key?", c.replaced.count, c.items)
 	}
@@ -87,8 +82,8 @@ func (e *Export) checkFiles(manifest string) error {
 		return err
 	}
 	defer lines.Close()
-	for decoder := json.NewDecoder(asText(lines)); ; {
-		var listed struct{ DataFileS3Key, MD5Checksum string }
+	for decoder := json.NewDecoder(itemfile.AsText(lines)); ; {
+		var listed itemfile.ListedFile
 		if err := decoder.Decode(&listed); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/cli/client"
+	"heatsink/internal/data/itemfile"
 	"heatsink/internal/sys/wait"
 )
 
@@ -39,8 +39,7 @@ type Counts struct {
 	Refusals         atomic.Int64 // calls that had to wait
 }
 
-// A put is a line of an export, which is just what BatchWriteItem takes as a PutRequest.
-type put struct{ Item json.RawMessage }
+type put = itemfile.Line
 
 type writeRequest struct{ PutRequest put }
 

@@ -106,7 +106,7 @@ func (m *Manager) unsettled(ctx context.Context) (map[string]*wire.BackupJob, er
 				job = job.CloneVT()
 				job.Backup.Status = c.Backups.FailedStatus(now)
 			}
-			if job.Stage != wire.BackupJob_RESTORING {
+			if job.Stage != wire.BackupJob_RESTORING && job.Stage != wire.BackupJob_EXPORTING {
 				byBackup[job.Backup.Id] = job
 			}
 		}

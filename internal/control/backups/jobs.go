@@ -49,7 +49,13 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 		if err = m.checkMounted(ctx); err == nil {
 			err = m.deleted(ctx, job.Backup.Id, m.store.Delete(ctx, job.Backup.FullName()))
 		}
+	case wire.BackupJob_EXPORTING:
+		err = m.Transfers.export(ctx, job)
 	case wire.BackupJob_RESTORING:
+		if job.Backup.Transfer != nil {
+			err = m.Transfers.importFiles(ctx, job)
+			break
+		}
 		err = m.announcing(ctx, job, func() error { return m.restore(ctx, job) })
 		if err == errBackupDeleted {
 			err = m.awaitTablesDeletion(ctx, job)

@@ -50,7 +50,8 @@ type Decide func(ctx context.Context, f func(c *controller.Controller, now time.
 
 // A Manager looks after backups for one term of the elected control process. It is safe for concurrent use.
 type Manager struct {
-	Pasts Pasts
+	Pasts     Pasts
+	Transfers Transfers
 
 	store  *Store
 	decide Decide
@@ -88,7 +89,7 @@ func NewManager(store *Store, decide Decide, dial func(address string) (wire.Bac
 		store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1),
 		running: map[uint64]*run{}, starting: map[backupKey]int{}, marks: map[string]*ownMark{}, notices: map[archive.Restore]seenMark{},
 	}
-	m.Pasts.m = m
+	m.Pasts.m, m.Transfers.m = m, m
 	return m
 }
 

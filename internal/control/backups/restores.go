@@ -40,17 +40,22 @@ func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
 	} else if err != nil {
 		return err
 	}
-	sections, err := sectionsToFold(ctx, m.store, job.Backup.Point)
+	fold, err := foldOf(ctx, m.store, job.Backup.Point)
 	if err != nil {
 		return err
 	}
+	return loadSegments(ctx, m, job, manifest, fold)
+}
+
+// loadSegments fills the job's table. The fold, which has the sections of all hashes, is nil for an ordinary backup.
+func loadSegments(ctx context.Context, m *Manager, job *wire.BackupJob, manifest *wire.BackupManifest, fold *wire.Fold) error {
 	loading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	parts, err := m.cover(loading, job, job.Id, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
 		request := &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id}
-		if point := job.Backup.Point; point != nil {
-			request.Fold = &wire.Fold{AtS: point.AtS}
-			hashes, request.Fold.Sections = sectionsOf(sections, hashes)
+		if fold != nil {
+			request.Fold = &wire.Fold{AtS: fold.AtS}
+			hashes, request.Fold.Sections = sectionsOf(fold.Sections, hashes)
 		}
 		segments := segmentsOf(manifest, hashes, job.ForgottenUuidMs)
 		if request.Segment = segments[0]; request.Fold != nil {
@@ -98,12 +103,13 @@ func segmentsOf(manifest *wire.BackupManifest, hashes keyspace.Range, forgottenU
 	return parts
 }
 
-// sectionsToFold returns none for the restore of an ordinary backup.
-func sectionsToFold(ctx context.Context, store *Store, point *wire.RestorePoint) ([]*wire.ShippedSection, error) {
+// foldOf returns one with the sections of all hashes, or nil for the restore of an ordinary backup.
+func foldOf(ctx context.Context, store *Store, point *wire.RestorePoint) (*wire.Fold, error) {
 	if point == nil {
 		return nil, nil
 	}
-	return shipped.In(store.Archive).Sections(ctx, &wire.ShippedStretch{Last: point.LastLink, After: point.AfterLink}, point.AtS)
+	sections, err := shipped.In(store.Archive).Sections(ctx, &wire.ShippedStretch{Last: point.LastLink, After: point.AfterLink}, point.AtS)
+	return &wire.Fold{AtS: point.AtS, Sections: sections}, err
 }
 
 // sectionsInStep keeps a call to a node at about 15 MB. One hash is in fewer: a week has 10,080 rounds.
@@ -111,16 +117,20 @@ const sectionsInStep = 100_000
 
 // sectionsOf returns the sections that have some of the hashes. It leaves the later hashes out if there are too many.
 func sectionsOf(all []*wire.ShippedSection, hashes keyspace.Range) (keyspace.Range, []*wire.ShippedSection) {
-	var some []*wire.ShippedSection
+	some := overlapping(all, hashes)
+	if len(some) > sectionsInStep && hashes.First < hashes.Last {
+		return sectionsOf(some, keyspace.Range{First: hashes.First, Last: hashes.First + (hashes.Last-hashes.First)/2})
+	}
+	return hashes, some
+}
+
+func overlapping(all []*wire.ShippedSection, hashes keyspace.Range) (some []*wire.ShippedSection) {
 	for _, s := range all {
 		if s.First <= hashes.Last && s.Last >= hashes.First {
 			some = append(some, s)
 		}
 	}
-	if len(some) > sectionsInStep && hashes.First < hashes.Last {
-		return sectionsOf(some, keyspace.Range{First: hashes.First, Last: hashes.First + (hashes.Last-hashes.First)/2})
-	}
-	return hashes, some
+	return some
 }
 
 // backupIsGone doesn't go by the tombstone alone, since a mirror of the store gets those and keeps the files.

@@ -69,7 +69,9 @@ func (s *Shipper) pruneOnce(ctx context.Context, sweeper *shipped.Sweeper, aged,
 	s.edits.add(expired)
 	undeleted := s.store.DeleteManifests(ctx, latest.Line)
 	restores, err := s.m.liveRestores(ctx, func(r archive.Restore) bool { return shipped.IsBase(r.Backup) })
-	restoring := len(restores) > 0 || slices.ContainsFunc(jobs, func(job *wire.BackupJob) bool { return shipped.IsBase(job.Backup.Id) })
+	restoring := len(restores) > 0 || slices.ContainsFunc(jobs, func(job *wire.BackupJob) bool {
+		return shipped.IsBase(job.Backup.Id) || job.Stage == wire.BackupJob_EXPORTING
+	})
 	if err == nil && aged != nil && !restoring {
 		var swept []shipped.Edit
 		swept, err = sweeper.Sweep(ctx, aged)

@@ -30,6 +30,7 @@ func (b *Backups) restoredTable(now time.Duration, wallMs int64, request *wire.R
 	}
 	old := backup.Table
 	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, Source: backup, AllSettings: request.AllSettings, Point: backup.Point}
+	restore.Imported = backup.Transfer != nil
 	if b.levels.Require(now, level.RestoredIDs) == nil {
 		restore.HasAllIds = latecopy.BackupHasAllIDs(backup)
 	} else {
@@ -52,7 +53,7 @@ func (b *Backups) restoredTable(now time.Duration, wallMs int64, request *wire.R
 func (b *Backups) beginRestore(now time.Duration, table *wire.Table) {
 	backup := table.Restore.Source
 	// A table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted.
-	if backup.Table.Name == table.Name && !b.tables.tombstones[backup.Table.Id].GetWritesListed() {
+	if !table.Restore.Imported && backup.Table.Name == table.Name && !b.tables.tombstones[backup.Table.Id].GetWritesListed() {
 		b.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
 	}
 	// The source's own date counts too: a UUIDv7 is safe for ever, however long ago that table was restored.

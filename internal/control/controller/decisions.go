@@ -236,6 +236,8 @@ func decisionOf(origin *wire.Origin, answer any, err error) *wire.Decision {
 		decision.Table = made.Id
 	case *wire.Backup:
 		decision.Made = made.Id
+	case *wire.Transfer:
+		decision.Made = made.Id
 	case *wire.BackupSet:
 		decision.Made = made.Id
 	case Merge:

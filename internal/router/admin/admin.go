@@ -12,6 +12,7 @@ func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
 	streamCalls{backend}.addTo(door)
 	backupCalls{backend}.addTo(door)
 	recoveryCalls{backend}.addTo(door)
+	transferCalls{backend}.addTo(door)
 	backupSetCalls{backend}.addTo(door)
 	operatorCalls{backend}.addTo(door)
 }

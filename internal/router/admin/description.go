@@ -33,7 +33,7 @@ func description(table *wire.Table) object {
 	if len(table.GlobalIndexes) > 0 {
 		d["GlobalSecondaryIndexes"] = describeGlobalIndexes(table)
 	}
-	if table.Restore != nil {
+	if table.Restore != nil && !table.Restore.Imported {
 		d["RestoreSummary"] = restoreSummary(table)
 	}
 	if table.Encrypted {

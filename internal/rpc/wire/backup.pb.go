@@ -245,6 +245,75 @@ func (x *Fold) GetSections() []*ShippedSection {
 	return nil
 }
 
+// A WriteFilesRequest has a node write one part of an export. Whichever node does it, the files have the same names and contents.
+type WriteFilesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        *LoadRequest           `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"` // as for a restore to the export's time, without a table
+	Place         string                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`   // one of control's --exports
+	Transfer      *Transfer              `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Keys          *IndexedTable          `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteFilesRequest) Reset() {
+	*x = WriteFilesRequest{}
+	mi := &file_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteFilesRequest) ProtoMessage() {}
+
+func (x *WriteFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteFilesRequest.ProtoReflect.Descriptor instead.
+func (*WriteFilesRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WriteFilesRequest) GetSource() *LoadRequest {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *WriteFilesRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *WriteFilesRequest) GetTransfer() *Transfer {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+func (x *WriteFilesRequest) GetKeys() *IndexedTable {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type LoadResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         int64                  `protobuf:"varint,1,opt,name=items,proto3" json:"items,omitempty"`                                       // of the backup's, whether or not a fold has changed them
@@ -255,7 +324,7 @@ type LoadResult struct {
 
 func (x *LoadResult) Reset() {
 	*x = LoadResult{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +336,7 @@ func (x *LoadResult) String() string {
 func (*LoadResult) ProtoMessage() {}
 
 func (x *LoadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +349,7 @@ func (x *LoadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResult.ProtoReflect.Descriptor instead.
 func (*LoadResult) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LoadResult) GetItems() int64 {
@@ -307,7 +376,7 @@ type BackupManifest struct {
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +388,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +401,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupManifest) GetSegments() []*BackupSegment {
@@ -362,7 +431,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +443,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +456,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupSegment) GetFirst() uint64 {
@@ -466,7 +535,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +547,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +560,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{6}
+	return file_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupFile) GetName() string {
@@ -533,7 +602,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\x0fpartition.proto\x1a\x0eshipping.proto\"\x9e\x01\n" +
+	"\fbackup.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\x0eshipping.proto\x1a\x0etransfer.proto\"\x9e\x01\n" +
 	"\rExportRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x14\n" +
@@ -550,7 +619,12 @@ const file_backup_proto_rawDesc = "" +
 	"\x04Fold\x12\x11\n" +
 	"\x04at_s\x18\x01 \x01(\x03R\x03atS\x12A\n" +
 	"\x0elater_segments\x18\x02 \x03(\v2\x1a.heatsink.v1.BackupSegmentR\rlaterSegments\x127\n" +
-	"\bsections\x18\x03 \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\"I\n" +
+	"\bsections\x18\x03 \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\"\xbd\x01\n" +
+	"\x11WriteFilesRequest\x120\n" +
+	"\x06source\x18\x01 \x01(\v2\x18.heatsink.v1.LoadRequestR\x06source\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\tR\x05place\x121\n" +
+	"\btransfer\x18\x03 \x01(\v2\x15.heatsink.v1.TransferR\btransfer\x12-\n" +
+	"\x04keys\x18\x04 \x01(\v2\x19.heatsink.v1.IndexedTableR\x04keys\"I\n" +
 	"\n" +
 	"LoadResult\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\x03R\x05items\x12%\n" +
@@ -573,11 +647,14 @@ const file_backup_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x06R\x04last2\xc7\x01\n" +
+	"\x04last\x18\x05 \x01(\x06R\x04last2\xd1\x02\n" +
 	"\vBackupAgent\x12@\n" +
 	"\x06Export\x12\x1a.heatsink.v1.ExportRequest\x1a\x1a.heatsink.v1.BackupSegment\x129\n" +
 	"\x04Load\x12\x18.heatsink.v1.LoadRequest\x1a\x17.heatsink.v1.LoadResult\x12;\n" +
-	"\x04Ship\x12\x18.heatsink.v1.ShipRequest\x1a\x19.heatsink.v1.ShipResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x04Ship\x12\x18.heatsink.v1.ShipRequest\x1a\x19.heatsink.v1.ShipResponse\x12G\n" +
+	"\n" +
+	"WriteFiles\x12\x1e.heatsink.v1.WriteFilesRequest\x1a\x19.heatsink.v1.TransferPart\x12?\n" +
+	"\bSortFile\x12\x18.heatsink.v1.SortRequest\x1a\x19.heatsink.v1.TransferPartB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -591,42 +668,54 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_backup_proto_goTypes = []any{
-	(*ExportRequest)(nil),  // 0: heatsink.v1.ExportRequest
-	(*LoadRequest)(nil),    // 1: heatsink.v1.LoadRequest
-	(*Fold)(nil),           // 2: heatsink.v1.Fold
-	(*LoadResult)(nil),     // 3: heatsink.v1.LoadResult
-	(*BackupManifest)(nil), // 4: heatsink.v1.BackupManifest
-	(*BackupSegment)(nil),  // 5: heatsink.v1.BackupSegment
-	(*BackupFile)(nil),     // 6: heatsink.v1.BackupFile
-	(*Cut)(nil),            // 7: heatsink.v1.Cut
-	(*ShippedSection)(nil), // 8: heatsink.v1.ShippedSection
-	(*Dedup)(nil),          // 9: heatsink.v1.Dedup
-	(*ShipRequest)(nil),    // 10: heatsink.v1.ShipRequest
-	(*ShipResponse)(nil),   // 11: heatsink.v1.ShipResponse
+	(*ExportRequest)(nil),     // 0: heatsink.v1.ExportRequest
+	(*LoadRequest)(nil),       // 1: heatsink.v1.LoadRequest
+	(*Fold)(nil),              // 2: heatsink.v1.Fold
+	(*WriteFilesRequest)(nil), // 3: heatsink.v1.WriteFilesRequest
+	(*LoadResult)(nil),        // 4: heatsink.v1.LoadResult
+	(*BackupManifest)(nil),    // 5: heatsink.v1.BackupManifest
+	(*BackupSegment)(nil),     // 6: heatsink.v1.BackupSegment
+	(*BackupFile)(nil),        // 7: heatsink.v1.BackupFile
+	(*Cut)(nil),               // 8: heatsink.v1.Cut
+	(*ShippedSection)(nil),    // 9: heatsink.v1.ShippedSection
+	(*Transfer)(nil),          // 10: heatsink.v1.Transfer
+	(*IndexedTable)(nil),      // 11: heatsink.v1.IndexedTable
+	(*Dedup)(nil),             // 12: heatsink.v1.Dedup
+	(*ShipRequest)(nil),       // 13: heatsink.v1.ShipRequest
+	(*SortRequest)(nil),       // 14: heatsink.v1.SortRequest
+	(*ShipResponse)(nil),      // 15: heatsink.v1.ShipResponse
+	(*TransferPart)(nil),      // 16: heatsink.v1.TransferPart
 }
 var file_backup_proto_depIdxs = []int32{
-	7,  // 0: heatsink.v1.ExportRequest.cut:type_name -> heatsink.v1.Cut
-	5,  // 1: heatsink.v1.LoadRequest.segment:type_name -> heatsink.v1.BackupSegment
+	8,  // 0: heatsink.v1.ExportRequest.cut:type_name -> heatsink.v1.Cut
+	6,  // 1: heatsink.v1.LoadRequest.segment:type_name -> heatsink.v1.BackupSegment
 	2,  // 2: heatsink.v1.LoadRequest.fold:type_name -> heatsink.v1.Fold
-	5,  // 3: heatsink.v1.Fold.later_segments:type_name -> heatsink.v1.BackupSegment
-	8,  // 4: heatsink.v1.Fold.sections:type_name -> heatsink.v1.ShippedSection
-	5,  // 5: heatsink.v1.BackupManifest.segments:type_name -> heatsink.v1.BackupSegment
-	6,  // 6: heatsink.v1.BackupSegment.files:type_name -> heatsink.v1.BackupFile
-	6,  // 7: heatsink.v1.BackupSegment.record_files:type_name -> heatsink.v1.BackupFile
-	9,  // 8: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
-	0,  // 9: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
-	1,  // 10: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
-	10, // 11: heatsink.v1.BackupAgent.Ship:input_type -> heatsink.v1.ShipRequest
-	5,  // 12: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
-	3,  // 13: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
-	11, // 14: heatsink.v1.BackupAgent.Ship:output_type -> heatsink.v1.ShipResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 3: heatsink.v1.Fold.later_segments:type_name -> heatsink.v1.BackupSegment
+	9,  // 4: heatsink.v1.Fold.sections:type_name -> heatsink.v1.ShippedSection
+	1,  // 5: heatsink.v1.WriteFilesRequest.source:type_name -> heatsink.v1.LoadRequest
+	10, // 6: heatsink.v1.WriteFilesRequest.transfer:type_name -> heatsink.v1.Transfer
+	11, // 7: heatsink.v1.WriteFilesRequest.keys:type_name -> heatsink.v1.IndexedTable
+	6,  // 8: heatsink.v1.BackupManifest.segments:type_name -> heatsink.v1.BackupSegment
+	7,  // 9: heatsink.v1.BackupSegment.files:type_name -> heatsink.v1.BackupFile
+	7,  // 10: heatsink.v1.BackupSegment.record_files:type_name -> heatsink.v1.BackupFile
+	12, // 11: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
+	0,  // 12: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
+	1,  // 13: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
+	13, // 14: heatsink.v1.BackupAgent.Ship:input_type -> heatsink.v1.ShipRequest
+	3,  // 15: heatsink.v1.BackupAgent.WriteFiles:input_type -> heatsink.v1.WriteFilesRequest
+	14, // 16: heatsink.v1.BackupAgent.SortFile:input_type -> heatsink.v1.SortRequest
+	6,  // 17: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
+	4,  // 18: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
+	15, // 19: heatsink.v1.BackupAgent.Ship:output_type -> heatsink.v1.ShipResponse
+	16, // 20: heatsink.v1.BackupAgent.WriteFiles:output_type -> heatsink.v1.TransferPart
+	16, // 21: heatsink.v1.BackupAgent.SortFile:output_type -> heatsink.v1.TransferPart
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -635,15 +724,17 @@ func file_backup_proto_init() {
 		return
 	}
 	file_cut_proto_init()
+	file_index_proto_init()
 	file_partition_proto_init()
 	file_shipping_proto_init()
+	file_transfer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

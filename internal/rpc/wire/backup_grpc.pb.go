@@ -21,9 +21,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	BackupAgent_Export_FullMethodName = "/heatsink.v1.BackupAgent/Export"
-	BackupAgent_Load_FullMethodName   = "/heatsink.v1.BackupAgent/Load"
-	BackupAgent_Ship_FullMethodName   = "/heatsink.v1.BackupAgent/Ship"
+	BackupAgent_Export_FullMethodName     = "/heatsink.v1.BackupAgent/Export"
+	BackupAgent_Load_FullMethodName       = "/heatsink.v1.BackupAgent/Load"
+	BackupAgent_Ship_FullMethodName       = "/heatsink.v1.BackupAgent/Ship"
+	BackupAgent_WriteFiles_FullMethodName = "/heatsink.v1.BackupAgent/WriteFiles"
+	BackupAgent_SortFile_FullMethodName   = "/heatsink.v1.BackupAgent/SortFile"
 )
 
 // BackupAgentClient is the client API for BackupAgent service.
@@ -38,6 +40,9 @@ type BackupAgentClient interface {
 	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResult, error)
 	// Ship writes out the recent changes of many partitions.
 	Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*ShipResponse, error)
+	// Any node can make these two, which need only the stores. They fail with DATA_LOSS if no other try could succeed.
+	WriteFiles(ctx context.Context, in *WriteFilesRequest, opts ...grpc.CallOption) (*TransferPart, error)
+	SortFile(ctx context.Context, in *SortRequest, opts ...grpc.CallOption) (*TransferPart, error)
 }
 
 type backupAgentClient struct {
@@ -78,6 +83,26 @@ func (c *backupAgentClient) Ship(ctx context.Context, in *ShipRequest, opts ...g
 	return out, nil
 }
 
+func (c *backupAgentClient) WriteFiles(ctx context.Context, in *WriteFilesRequest, opts ...grpc.CallOption) (*TransferPart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferPart)
+	err := c.cc.Invoke(ctx, BackupAgent_WriteFiles_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupAgentClient) SortFile(ctx context.Context, in *SortRequest, opts ...grpc.CallOption) (*TransferPart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferPart)
+	err := c.cc.Invoke(ctx, BackupAgent_SortFile_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupAgentServer is the server API for BackupAgent service.
 // All implementations must embed UnimplementedBackupAgentServer
 // for forward compatibility.
@@ -90,6 +115,9 @@ type BackupAgentServer interface {
 	Load(context.Context, *LoadRequest) (*LoadResult, error)
 	// Ship writes out the recent changes of many partitions.
 	Ship(context.Context, *ShipRequest) (*ShipResponse, error)
+	// Any node can make these two, which need only the stores. They fail with DATA_LOSS if no other try could succeed.
+	WriteFiles(context.Context, *WriteFilesRequest) (*TransferPart, error)
+	SortFile(context.Context, *SortRequest) (*TransferPart, error)
 	mustEmbedUnimplementedBackupAgentServer()
 }
 
@@ -108,6 +136,12 @@ func (UnimplementedBackupAgentServer) Load(context.Context, *LoadRequest) (*Load
 }
 func (UnimplementedBackupAgentServer) Ship(context.Context, *ShipRequest) (*ShipResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ship not implemented")
+}
+func (UnimplementedBackupAgentServer) WriteFiles(context.Context, *WriteFilesRequest) (*TransferPart, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteFiles not implemented")
+}
+func (UnimplementedBackupAgentServer) SortFile(context.Context, *SortRequest) (*TransferPart, error) {
+	return nil, status.Error(codes.Unimplemented, "method SortFile not implemented")
 }
 func (UnimplementedBackupAgentServer) mustEmbedUnimplementedBackupAgentServer() {}
 func (UnimplementedBackupAgentServer) testEmbeddedByValue()                     {}
@@ -184,6 +218,42 @@ func _BackupAgent_Ship_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BackupAgent_WriteFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteFilesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupAgentServer).WriteFiles(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupAgent_WriteFiles_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupAgentServer).WriteFiles(ctx, req.(*WriteFilesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _BackupAgent_SortFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SortRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupAgentServer).SortFile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupAgent_SortFile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupAgentServer).SortFile(ctx, req.(*SortRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BackupAgent_ServiceDesc is the grpc.ServiceDesc for BackupAgent service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -202,6 +272,14 @@ var BackupAgent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Ship",
 			Handler:    _BackupAgent_Ship_Handler,
+		},
+		{
+			MethodName: "WriteFiles",
+			Handler:    _BackupAgent_WriteFiles_Handler,
+		},
+		{
+			MethodName: "SortFile",
+			Handler:    _BackupAgent_SortFile_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

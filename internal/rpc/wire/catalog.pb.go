@@ -80,21 +80,24 @@ const (
 	BackupJob_PUBLISHING BackupJob_Stage = 1 // the backup is sealed: of all attempts, this one counts
 	BackupJob_DELETING   BackupJob_Stage = 2
 	BackupJob_RESTORING  BackupJob_Stage = 3 // into the table whose ID is the job's
+	BackupJob_EXPORTING  BackupJob_Stage = 80
 )
 
 // Enum value maps for BackupJob_Stage.
 var (
 	BackupJob_Stage_name = map[int32]string{
-		0: "WRITING",
-		1: "PUBLISHING",
-		2: "DELETING",
-		3: "RESTORING",
+		0:  "WRITING",
+		1:  "PUBLISHING",
+		2:  "DELETING",
+		3:  "RESTORING",
+		80: "EXPORTING",
 	}
 	BackupJob_Stage_value = map[string]int32{
 		"WRITING":    0,
 		"PUBLISHING": 1,
 		"DELETING":   2,
 		"RESTORING":  3,
+		"EXPORTING":  80,
 	}
 )
 
@@ -1583,7 +1586,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\x12#\n" +
 	"\rwrites_listed\x18\x05 \x01(\bR\fwritesListed\x12#\n" +
-	"\routcomes_lost\x182 \x01(\bR\foutcomesLost\"\xde\x02\n" +
+	"\routcomes_lost\x182 \x01(\bR\foutcomesLost\"\xed\x02\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.heatsink.v1.BackupJob.StageR\x05stage\x12+\n" +
@@ -1594,13 +1597,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"keeps_name\x18- \x01(\bR\tkeepsName\x12*\n" +
 	"\x11forgotten_uuid_ms\x18. \x01(\x04R\x0fforgottenUuidMs\x12#\n" +
-	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutR\x03cut\"A\n" +
+	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutR\x03cut\"P\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\x0e\n" +
 	"\n" +
 	"PUBLISHING\x10\x01\x12\f\n" +
 	"\bDELETING\x10\x02\x12\r\n" +
-	"\tRESTORING\x10\x03\"\xec\x01\n" +
+	"\tRESTORING\x10\x03\x12\r\n" +
+	"\tEXPORTING\x10P\"\xec\x01\n" +
 	"\n" +
 	"NodeRecord\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +

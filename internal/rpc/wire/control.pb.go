@@ -240,7 +240,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38, 0}
+	return file_control_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type NodeChange_Action int32
@@ -295,7 +295,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46, 0}
+	return file_control_proto_rawDescGZIP(), []int{47, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -2822,7 +2822,9 @@ type Backup struct {
 	HasRequestIds bool                   `protobuf:"varint,9,opt,name=has_request_ids,json=hasRequestIds,proto3" json:"has_request_ids,omitempty"` // false for a backup that release 0.2 began
 	// Never in the archive. If it is present, this is a base with its table's changes up to that second folded in.
 	// The description and the date are then those of that second, but the count of items is still the base's.
-	Point         *RestorePoint `protobuf:"bytes,80,opt,name=point,proto3" json:"point,omitempty"`
+	Point *RestorePoint `protobuf:"bytes,80,opt,name=point,proto3" json:"point,omitempty"`
+	// Nor is this. If it is present, the backup only stands for an export or an import in its job, and has its ID.
+	Transfer      *Transfer `protobuf:"bytes,81,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2923,6 +2925,13 @@ func (x *Backup) GetHasRequestIds() bool {
 func (x *Backup) GetPoint() *RestorePoint {
 	if x != nil {
 		return x.Point
+	}
+	return nil
+}
+
+func (x *Backup) GetTransfer() *Transfer {
+	if x != nil {
+		return x.Transfer
 	}
 	return nil
 }
@@ -3063,6 +3072,66 @@ func (x *BackupList) GetMore() bool {
 	return false
 }
 
+type TransferRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transfer      *Transfer              `protobuf:"bytes,1,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Table         *Table                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"` // for an import, as for CreateTable
+	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`       // an access key, whose limits apply
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferRequest) Reset() {
+	*x = TransferRequest{}
+	mi := &file_control_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferRequest) ProtoMessage() {}
+
+func (x *TransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
+func (*TransferRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *TransferRequest) GetTransfer() *Transfer {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+func (x *TransferRequest) GetTable() *Table {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *TransferRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 // A RestorePoint is a second in the past of a table.
 type RestorePoint struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3081,7 +3150,7 @@ type RestorePoint struct {
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3162,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3175,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RestorePoint) GetTable() string {
@@ -3175,7 +3244,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3256,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3269,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Timeline) GetTable() string {
@@ -3270,7 +3339,7 @@ type TimelinesRequest struct {
 
 func (x *TimelinesRequest) Reset() {
 	*x = TimelinesRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3351,7 @@ func (x *TimelinesRequest) String() string {
 func (*TimelinesRequest) ProtoMessage() {}
 
 func (x *TimelinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3364,7 @@ func (x *TimelinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelinesRequest.ProtoReflect.Descriptor instead.
 func (*TimelinesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TimelinesRequest) GetTable() string {
@@ -3329,7 +3398,7 @@ type TimelineList struct {
 
 func (x *TimelineList) Reset() {
 	*x = TimelineList{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3410,7 @@ func (x *TimelineList) String() string {
 func (*TimelineList) ProtoMessage() {}
 
 func (x *TimelineList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3423,7 @@ func (x *TimelineList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineList.ProtoReflect.Descriptor instead.
 func (*TimelineList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TimelineList) GetTimelines() []*Timeline {
@@ -3389,7 +3458,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3470,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3483,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -3499,6 +3568,7 @@ type Restore struct {
 	Source        *Backup       `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                               // while it is LOADING, so that a catalog which has missed the job can carry it on
 	AllSettings   bool          `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"` // it has all of the backup's tags, and gets its time to live and deletion protection once it is loaded
 	Point         *RestorePoint `protobuf:"bytes,80,opt,name=point,proto3" json:"point,omitempty"`                                  // as in its Backup
+	Imported      bool          `protobuf:"varint,81,opt,name=imported,proto3" json:"imported,omitempty"`                           // its items come from an import, and clients aren't told of a restore
 	HasAllIds     bool          `protobuf:"varint,9,opt,name=has_all_ids,json=hasAllIds,proto3" json:"has_all_ids,omitempty"`       // it was given the request ID of every write of its items that can still be repeated
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3506,7 +3576,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3588,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3601,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -3597,6 +3667,13 @@ func (x *Restore) GetPoint() *RestorePoint {
 	return nil
 }
 
+func (x *Restore) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
+}
+
 func (x *Restore) GetHasAllIds() bool {
 	if x != nil {
 		return x.HasAllIds
@@ -3621,7 +3698,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3710,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3723,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3724,7 +3801,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3813,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3826,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3782,7 +3859,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3871,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3884,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3827,7 +3904,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3916,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3929,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3906,7 +3983,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +3995,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4008,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -4150,7 +4227,7 @@ type Repairs struct {
 
 func (x *Repairs) Reset() {
 	*x = Repairs{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4239,7 @@ func (x *Repairs) String() string {
 func (*Repairs) ProtoMessage() {}
 
 func (x *Repairs) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4252,7 @@ func (x *Repairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repairs.ProtoReflect.Descriptor instead.
 func (*Repairs) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Repairs) GetPartitions() uint32 {
@@ -4240,7 +4317,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4329,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4342,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -4411,7 +4488,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4500,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4513,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -4465,7 +4542,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4477,7 +4554,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4490,7 +4567,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -4532,7 +4609,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4621,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4634,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -4591,7 +4668,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4680,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4693,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -4645,7 +4722,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4734,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4747,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4710,7 +4787,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4722,7 +4799,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4735,7 +4812,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4756,7 +4833,7 @@ type Timeline_Window struct {
 
 func (x *Timeline_Window) Reset() {
 	*x = Timeline_Window{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4845,7 @@ func (x *Timeline_Window) String() string {
 func (*Timeline_Window) ProtoMessage() {}
 
 func (x *Timeline_Window) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4858,7 @@ func (x *Timeline_Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline_Window.ProtoReflect.Descriptor instead.
 func (*Timeline_Window) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34, 0}
+	return file_control_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *Timeline_Window) GetFirstS() int64 {
@@ -4803,7 +4880,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\x1a\x0eshipping.proto\x1a\fstream.proto\x1a\rtraffic.proto\"\xc4\x01\n" +
+	"node.proto\x1a\rrequest.proto\x1a\x0eshipping.proto\x1a\fstream.proto\x1a\rtraffic.proto\x1a\x0etransfer.proto\"\xc4\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tshared_id\x18\b \x01(\fR\bsharedId\x12\x1a\n" +
@@ -5069,7 +5146,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eBackupDeletion\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02by\"\xbc\x03\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"\xef\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -5081,7 +5158,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12&\n" +
 	"\x0fhas_request_ids\x18\t \x01(\bR\rhasRequestIds\x12/\n" +
-	"\x05point\x18P \x01(\v2\x19.heatsink.v1.RestorePointR\x05point\"K\n" +
+	"\x05point\x18P \x01(\v2\x19.heatsink.v1.RestorePointR\x05point\x121\n" +
+	"\btransfer\x18Q \x01(\v2\x15.heatsink.v1.TransferR\btransfer\"K\n" +
 	"\x06Status\x12\f\n" +
 	"\bCREATING\x10\x00\x12\r\n" +
 	"\tAVAILABLE\x10\x01\x12\v\n" +
@@ -5100,7 +5178,11 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"BackupList\x12-\n" +
 	"\abackups\x18\x01 \x03(\v2\x13.heatsink.v1.BackupR\abackups\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xd3\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"~\n" +
+	"\x0fTransferRequest\x121\n" +
+	"\btransfer\x18\x01 \x01(\v2\x15.heatsink.v1.TransferR\btransfer\x12(\n" +
+	"\x05table\x18\x02 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"\xd3\x01\n" +
 	"\fRestorePoint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\x06R\x04line\x12\x11\n" +
@@ -5145,7 +5227,7 @@ const file_control_proto_rawDesc = "" +
 	"\tencrypted\x18o \x01(\bH\x00R\tencrypted\x88\x01\x01\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02byB\f\n" +
 	"\n" +
-	"_encrypted\"\xbe\x03\n" +
+	"_encrypted\"\xda\x03\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -5155,7 +5237,8 @@ const file_control_proto_rawDesc = "" +
 	"\bbars_set\x18\x06 \x01(\bR\abarsSet\x12+\n" +
 	"\x06source\x18d \x01(\v2\x13.heatsink.v1.BackupR\x06source\x12\"\n" +
 	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12/\n" +
-	"\x05point\x18P \x01(\v2\x19.heatsink.v1.RestorePointR\x05point\x12\x1e\n" +
+	"\x05point\x18P \x01(\v2\x19.heatsink.v1.RestorePointR\x05point\x12\x1a\n" +
+	"\bimported\x18Q \x01(\bR\bimported\x12\x1e\n" +
 	"\vhas_all_ids\x18\t \x01(\bR\thasAllIds\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
@@ -5276,7 +5359,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18F \x01(\tR\x04node\x12\x10\n" +
 	"\x03via\x18G \x01(\tR\x03via\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xd5\x12\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xb0\x14\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x129\n" +
@@ -5300,7 +5383,10 @@ const file_control_proto_rawDesc = "" +
 	"\fDeleteBackup\x12\x1b.heatsink.v1.BackupDeletion\x1a\x13.heatsink.v1.Backup\x12@\n" +
 	"\rRestoreBackup\x12\x1b.heatsink.v1.RestoreRequest\x1a\x12.heatsink.v1.Table\x12I\n" +
 	"\rListTimelines\x12\x1d.heatsink.v1.TimelinesRequest\x1a\x19.heatsink.v1.TimelineList\x12B\n" +
-	"\x10FindRestorePoint\x12\x19.heatsink.v1.RestorePoint\x1a\x13.heatsink.v1.Backup\x12H\n" +
+	"\x10FindRestorePoint\x12\x19.heatsink.v1.RestorePoint\x1a\x13.heatsink.v1.Backup\x12D\n" +
+	"\rStartTransfer\x12\x1c.heatsink.v1.TransferRequest\x1a\x15.heatsink.v1.Transfer\x12D\n" +
+	"\x10DescribeTransfer\x12\x19.heatsink.v1.TransferName\x1a\x15.heatsink.v1.Transfer\x12M\n" +
+	"\rListTransfers\x12!.heatsink.v1.ListTransfersRequest\x1a\x19.heatsink.v1.TransferList\x12H\n" +
 	"\x0fCreateBackupSet\x12\x1d.heatsink.v1.BackupSetRequest\x1a\x16.heatsink.v1.BackupSet\x12N\n" +
 	"\x11DescribeBackupSet\x12\x1d.heatsink.v1.BackupSetRequest\x1a\x1a.heatsink.v1.BackupSetPage\x12K\n" +
 	"\x0eListBackupSets\x12\x1d.heatsink.v1.BackupSetRequest\x1a\x1a.heatsink.v1.BackupSetList\x12H\n" +
@@ -5333,260 +5419,274 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_control_proto_goTypes = []any{
-	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
-	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
-	(Backup_Status)(0),         // 2: heatsink.v1.Backup.Status
-	(Restore_Stage)(0),         // 3: heatsink.v1.Restore.Stage
-	(NodeChange_Action)(0),     // 4: heatsink.v1.NodeChange.Action
-	(*Origin)(nil),             // 5: heatsink.v1.Origin
-	(*Rejection)(nil),          // 6: heatsink.v1.Rejection
-	(*Table)(nil),              // 7: heatsink.v1.Table
-	(*GlobalIndex)(nil),        // 8: heatsink.v1.GlobalIndex
-	(*IndexState)(nil),         // 9: heatsink.v1.IndexState
-	(*IndexLag)(nil),           // 10: heatsink.v1.IndexLag
-	(*IndexOf)(nil),            // 11: heatsink.v1.IndexOf
-	(*IndexUpdate)(nil),        // 12: heatsink.v1.IndexUpdate
-	(*IndexResize)(nil),        // 13: heatsink.v1.IndexResize
-	(*Spread)(nil),             // 14: heatsink.v1.Spread
-	(*Announcement)(nil),       // 15: heatsink.v1.Announcement
-	(*Billing)(nil),            // 16: heatsink.v1.Billing
-	(*TableName)(nil),          // 17: heatsink.v1.TableName
-	(*TableUpdate)(nil),        // 18: heatsink.v1.TableUpdate
-	(*ListTablesRequest)(nil),  // 19: heatsink.v1.ListTablesRequest
-	(*TableList)(nil),          // 20: heatsink.v1.TableList
-	(*TableNames)(nil),         // 21: heatsink.v1.TableNames
-	(*RoutesList)(nil),         // 22: heatsink.v1.RoutesList
-	(*MapsRequest)(nil),        // 23: heatsink.v1.MapsRequest
-	(*MapsPart)(nil),           // 24: heatsink.v1.MapsPart
-	(*TableRoutes)(nil),        // 25: heatsink.v1.TableRoutes
-	(*EarlierWrites)(nil),      // 26: heatsink.v1.EarlierWrites
-	(*PartitionList)(nil),      // 27: heatsink.v1.PartitionList
-	(*TrustedDate)(nil),        // 28: heatsink.v1.TrustedDate
-	(*WatchRequest)(nil),       // 29: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 30: heatsink.v1.Changes
-	(*TableChange)(nil),        // 31: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 32: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 33: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 34: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 35: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 36: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 37: heatsink.v1.BackupList
-	(*RestorePoint)(nil),       // 38: heatsink.v1.RestorePoint
-	(*Timeline)(nil),           // 39: heatsink.v1.Timeline
-	(*TimelinesRequest)(nil),   // 40: heatsink.v1.TimelinesRequest
-	(*TimelineList)(nil),       // 41: heatsink.v1.TimelineList
-	(*RestoreRequest)(nil),     // 42: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 43: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 44: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 45: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 46: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 47: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 48: heatsink.v1.ClusterStatus
-	(*Repairs)(nil),            // 49: heatsink.v1.Repairs
-	(*NodeStatus)(nil),         // 50: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 51: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 52: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 53: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 54: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 55: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 56: heatsink.v1.RelayedAnswer
-	nil,                        // 57: heatsink.v1.Table.TagsEntry
-	nil,                        // 58: heatsink.v1.TableUpdate.SetTagsEntry
-	(*Timeline_Window)(nil),    // 59: heatsink.v1.Timeline.Window
-	nil,                        // 60: heatsink.v1.Timeline.TagsEntry
-	(*KeyAttribute)(nil),       // 61: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 62: heatsink.v1.Index
-	(*Preparation)(nil),        // 63: heatsink.v1.Preparation
-	(*Streams)(nil),            // 64: heatsink.v1.Streams
-	(*IndexCount)(nil),         // 65: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 66: heatsink.v1.TableTraffic
-	(*Throughput)(nil),         // 67: heatsink.v1.Throughput
-	(*StreamChange)(nil),       // 68: heatsink.v1.StreamChange
-	(*Route)(nil),              // 69: heatsink.v1.Route
-	(*DateRange)(nil),          // 70: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 71: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 72: heatsink.v1.BackupFile
-	(*StoredPart)(nil),         // 73: heatsink.v1.StoredPart
-	(*IndexChoice)(nil),        // 74: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 75: heatsink.v1.Revocations
-	(*Process)(nil),            // 76: heatsink.v1.Process
-	(*Traffic)(nil),            // 77: heatsink.v1.Traffic
-	(*StreamStatus)(nil),       // 78: heatsink.v1.StreamStatus
-	(*Identity)(nil),           // 79: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 80: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 81: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 82: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 83: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 84: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 85: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 86: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 87: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 88: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 89: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 90: heatsink.v1.BackupSetList
-	(*History)(nil),            // 91: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 92: heatsink.v1.UpgradeStatus
+	(Table_Status)(0),            // 0: heatsink.v1.Table.Status
+	(GlobalIndex_Stage)(0),       // 1: heatsink.v1.GlobalIndex.Stage
+	(Backup_Status)(0),           // 2: heatsink.v1.Backup.Status
+	(Restore_Stage)(0),           // 3: heatsink.v1.Restore.Stage
+	(NodeChange_Action)(0),       // 4: heatsink.v1.NodeChange.Action
+	(*Origin)(nil),               // 5: heatsink.v1.Origin
+	(*Rejection)(nil),            // 6: heatsink.v1.Rejection
+	(*Table)(nil),                // 7: heatsink.v1.Table
+	(*GlobalIndex)(nil),          // 8: heatsink.v1.GlobalIndex
+	(*IndexState)(nil),           // 9: heatsink.v1.IndexState
+	(*IndexLag)(nil),             // 10: heatsink.v1.IndexLag
+	(*IndexOf)(nil),              // 11: heatsink.v1.IndexOf
+	(*IndexUpdate)(nil),          // 12: heatsink.v1.IndexUpdate
+	(*IndexResize)(nil),          // 13: heatsink.v1.IndexResize
+	(*Spread)(nil),               // 14: heatsink.v1.Spread
+	(*Announcement)(nil),         // 15: heatsink.v1.Announcement
+	(*Billing)(nil),              // 16: heatsink.v1.Billing
+	(*TableName)(nil),            // 17: heatsink.v1.TableName
+	(*TableUpdate)(nil),          // 18: heatsink.v1.TableUpdate
+	(*ListTablesRequest)(nil),    // 19: heatsink.v1.ListTablesRequest
+	(*TableList)(nil),            // 20: heatsink.v1.TableList
+	(*TableNames)(nil),           // 21: heatsink.v1.TableNames
+	(*RoutesList)(nil),           // 22: heatsink.v1.RoutesList
+	(*MapsRequest)(nil),          // 23: heatsink.v1.MapsRequest
+	(*MapsPart)(nil),             // 24: heatsink.v1.MapsPart
+	(*TableRoutes)(nil),          // 25: heatsink.v1.TableRoutes
+	(*EarlierWrites)(nil),        // 26: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),        // 27: heatsink.v1.PartitionList
+	(*TrustedDate)(nil),          // 28: heatsink.v1.TrustedDate
+	(*WatchRequest)(nil),         // 29: heatsink.v1.WatchRequest
+	(*Changes)(nil),              // 30: heatsink.v1.Changes
+	(*TableChange)(nil),          // 31: heatsink.v1.TableChange
+	(*NewBackup)(nil),            // 32: heatsink.v1.NewBackup
+	(*BackupName)(nil),           // 33: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),       // 34: heatsink.v1.BackupDeletion
+	(*Backup)(nil),               // 35: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil),   // 36: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),           // 37: heatsink.v1.BackupList
+	(*TransferRequest)(nil),      // 38: heatsink.v1.TransferRequest
+	(*RestorePoint)(nil),         // 39: heatsink.v1.RestorePoint
+	(*Timeline)(nil),             // 40: heatsink.v1.Timeline
+	(*TimelinesRequest)(nil),     // 41: heatsink.v1.TimelinesRequest
+	(*TimelineList)(nil),         // 42: heatsink.v1.TimelineList
+	(*RestoreRequest)(nil),       // 43: heatsink.v1.RestoreRequest
+	(*Restore)(nil),              // 44: heatsink.v1.Restore
+	(*AccessKey)(nil),            // 45: heatsink.v1.AccessKey
+	(*Usage)(nil),                // 46: heatsink.v1.Usage
+	(*AccessKeyId)(nil),          // 47: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),        // 48: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),        // 49: heatsink.v1.ClusterStatus
+	(*Repairs)(nil),              // 50: heatsink.v1.Repairs
+	(*NodeStatus)(nil),           // 51: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),           // 52: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),        // 53: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),    // 54: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),            // 55: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),          // 56: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),        // 57: heatsink.v1.RelayedAnswer
+	nil,                          // 58: heatsink.v1.Table.TagsEntry
+	nil,                          // 59: heatsink.v1.TableUpdate.SetTagsEntry
+	(*Timeline_Window)(nil),      // 60: heatsink.v1.Timeline.Window
+	nil,                          // 61: heatsink.v1.Timeline.TagsEntry
+	(*KeyAttribute)(nil),         // 62: heatsink.v1.KeyAttribute
+	(*Index)(nil),                // 63: heatsink.v1.Index
+	(*Preparation)(nil),          // 64: heatsink.v1.Preparation
+	(*Streams)(nil),              // 65: heatsink.v1.Streams
+	(*IndexCount)(nil),           // 66: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),         // 67: heatsink.v1.TableTraffic
+	(*Throughput)(nil),           // 68: heatsink.v1.Throughput
+	(*StreamChange)(nil),         // 69: heatsink.v1.StreamChange
+	(*Route)(nil),                // 70: heatsink.v1.Route
+	(*DateRange)(nil),            // 71: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),      // 72: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),           // 73: heatsink.v1.BackupFile
+	(*Transfer)(nil),             // 74: heatsink.v1.Transfer
+	(*StoredPart)(nil),           // 75: heatsink.v1.StoredPart
+	(*IndexChoice)(nil),          // 76: heatsink.v1.IndexChoice
+	(*Revocations)(nil),          // 77: heatsink.v1.Revocations
+	(*Process)(nil),              // 78: heatsink.v1.Process
+	(*Traffic)(nil),              // 79: heatsink.v1.Traffic
+	(*StreamStatus)(nil),         // 80: heatsink.v1.StreamStatus
+	(*Identity)(nil),             // 81: heatsink.v1.Identity
+	(*NodeReport)(nil),           // 82: heatsink.v1.NodeReport
+	(*MemberReport)(nil),         // 83: heatsink.v1.MemberReport
+	(*Empty)(nil),                // 84: heatsink.v1.Empty
+	(*TransferName)(nil),         // 85: heatsink.v1.TransferName
+	(*ListTransfersRequest)(nil), // 86: heatsink.v1.ListTransfersRequest
+	(*BackupSetRequest)(nil),     // 87: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),       // 88: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),       // 89: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),        // 90: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),         // 91: heatsink.v1.ClusterLevel
+	(*TransferList)(nil),         // 92: heatsink.v1.TransferList
+	(*BackupSet)(nil),            // 93: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),        // 94: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),        // 95: heatsink.v1.BackupSetList
+	(*History)(nil),              // 96: heatsink.v1.History
+	(*UpgradeStatus)(nil),        // 97: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	61,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	61,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	62,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	62,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	57,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	62,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	58,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	63,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	63,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
-	64,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
+	64,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	65,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
 	0,   // 8: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	65,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	43,  // 10: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	66,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	44,  // 10: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 11: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 12: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	66,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	62,  // 14: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	67,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	63,  // 14: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 15: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 16: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 17: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 18: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 19: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	61,  // 20: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	61,  // 21: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	62,  // 22: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	62,  // 20: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	62,  // 21: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	63,  // 22: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 23: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 24: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 25: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
 	16,  // 26: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
 	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	67,  // 29: heatsink.v1.Billing.warm:type_name -> heatsink.v1.Throughput
+	68,  // 29: heatsink.v1.Billing.warm:type_name -> heatsink.v1.Throughput
 	16,  // 30: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	58,  // 31: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	59,  // 31: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 32: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 33: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	63,  // 34: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	64,  // 34: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 35: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	68,  // 36: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
+	69,  // 36: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
 	7,   // 37: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	25,  // 38: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	7,   // 39: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	69,  // 40: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	70,  // 40: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	26,  // 41: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	70,  // 42: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	70,  // 43: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	71,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	71,  // 42: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	71,  // 43: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	72,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	31,  // 45: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	47,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	48,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	2,   // 47: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	7,   // 48: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	72,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	38,  // 50: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
-	35,  // 51: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	73,  // 52: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
-	59,  // 53: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
-	60,  // 54: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
-	39,  // 55: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
-	33,  // 56: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	38,  // 57: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
-	16,  // 58: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 59: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	74,  // 60: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 61: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 62: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 63: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 64: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	38,  // 65: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
-	45,  // 66: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	44,  // 67: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	75,  // 68: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	50,  // 69: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 70: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	76,  // 71: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	77,  // 72: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	78,  // 73: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
-	15,  // 74: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	49,  // 75: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	79,  // 76: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 77: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	80,  // 78: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	81,  // 79: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	79,  // 80: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 81: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 82: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 83: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 84: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 85: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 86: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 87: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 88: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 89: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	44,  // 90: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	82,  // 91: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	46,  // 92: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 93: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 94: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 95: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 96: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	42,  // 97: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	40,  // 98: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
-	38,  // 99: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
-	83,  // 100: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	83,  // 101: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	83,  // 102: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	83,  // 103: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	82,  // 104: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	84,  // 105: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	85,  // 106: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	51,  // 107: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	52,  // 108: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	53,  // 109: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 110: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 111: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	53,  // 112: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	54,  // 113: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	55,  // 114: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	86,  // 115: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	87,  // 116: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	82,  // 117: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 118: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 119: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 120: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 121: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 122: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 123: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 124: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 125: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 126: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	44,  // 127: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	47,  // 128: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	82,  // 129: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 130: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 131: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 132: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 133: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 134: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	41,  // 135: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
-	35,  // 136: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
-	88,  // 137: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	89,  // 138: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	90,  // 139: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	88,  // 140: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	48,  // 141: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	91,  // 142: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	92,  // 143: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	50,  // 144: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	82,  // 145: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	82,  // 146: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	82,  // 147: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 148: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	82,  // 149: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	82,  // 150: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	56,  // 151: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	115, // [115:152] is the sub-list for method output_type
-	78,  // [78:115] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	73,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	39,  // 50: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
+	74,  // 51: heatsink.v1.Backup.transfer:type_name -> heatsink.v1.Transfer
+	35,  // 52: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	74,  // 53: heatsink.v1.TransferRequest.transfer:type_name -> heatsink.v1.Transfer
+	7,   // 54: heatsink.v1.TransferRequest.table:type_name -> heatsink.v1.Table
+	75,  // 55: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
+	60,  // 56: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
+	61,  // 57: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
+	40,  // 58: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
+	33,  // 59: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	39,  // 60: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
+	16,  // 61: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 62: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	76,  // 63: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 64: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 65: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 66: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 67: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	39,  // 68: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
+	46,  // 69: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	45,  // 70: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	77,  // 71: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	51,  // 72: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 73: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	78,  // 74: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	79,  // 75: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	80,  // 76: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 77: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	50,  // 78: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	81,  // 79: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 80: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	82,  // 81: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	83,  // 82: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	81,  // 83: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 84: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 85: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 86: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 87: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 88: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 89: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 90: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 91: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 92: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	45,  // 93: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	84,  // 94: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	47,  // 95: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 96: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 97: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 98: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 99: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	43,  // 100: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	41,  // 101: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
+	39,  // 102: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
+	38,  // 103: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
+	85,  // 104: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
+	86,  // 105: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
+	87,  // 106: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	87,  // 107: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	87,  // 108: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	87,  // 109: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	84,  // 110: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	88,  // 111: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	89,  // 112: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	52,  // 113: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	53,  // 114: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	54,  // 115: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 116: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 117: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	54,  // 118: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	55,  // 119: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	56,  // 120: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	90,  // 121: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	91,  // 122: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	84,  // 123: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 124: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 125: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 126: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 127: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 128: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 129: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 130: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 131: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 132: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	45,  // 133: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	48,  // 134: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	84,  // 135: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 136: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 137: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 138: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 139: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 140: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	42,  // 141: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
+	35,  // 142: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
+	74,  // 143: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
+	74,  // 144: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
+	92,  // 145: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
+	93,  // 146: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	94,  // 147: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	95,  // 148: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	93,  // 149: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	49,  // 150: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	96,  // 151: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	97,  // 152: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	51,  // 153: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	84,  // 154: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	84,  // 155: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	84,  // 156: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 157: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	84,  // 158: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	84,  // 159: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	57,  // 160: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	121, // [121:161] is the sub-list for method output_type
+	81,  // [81:121] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5604,16 +5704,17 @@ func file_control_proto_init() {
 	file_shipping_proto_init()
 	file_stream_proto_init()
 	file_traffic_proto_init()
+	file_transfer_proto_init()
 	file_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
-	file_control_proto_msgTypes[37].OneofWrappers = []any{}
+	file_control_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -55,6 +55,9 @@ const (
 	Control_RestoreBackup_FullMethodName      = "/heatsink.v1.Control/RestoreBackup"
 	Control_ListTimelines_FullMethodName      = "/heatsink.v1.Control/ListTimelines"
 	Control_FindRestorePoint_FullMethodName   = "/heatsink.v1.Control/FindRestorePoint"
+	Control_StartTransfer_FullMethodName      = "/heatsink.v1.Control/StartTransfer"
+	Control_DescribeTransfer_FullMethodName   = "/heatsink.v1.Control/DescribeTransfer"
+	Control_ListTransfers_FullMethodName      = "/heatsink.v1.Control/ListTransfers"
 	Control_CreateBackupSet_FullMethodName    = "/heatsink.v1.Control/CreateBackupSet"
 	Control_DescribeBackupSet_FullMethodName  = "/heatsink.v1.Control/DescribeBackupSet"
 	Control_ListBackupSets_FullMethodName     = "/heatsink.v1.Control/ListBackupSets"
@@ -107,6 +110,10 @@ type ControlClient interface {
 	ListTimelines(ctx context.Context, in *TimelinesRequest, opts ...grpc.CallOption) (*TimelineList, error)
 	// FindRestorePoint describes a table's past as a backup, which has a point.
 	FindRestorePoint(ctx context.Context, in *RestorePoint, opts ...grpc.CallOption) (*Backup, error)
+	// An export or an import goes on after StartTransfer has answered. FAILED_PRECONDITION means that its token is another's.
+	StartTransfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*Transfer, error)
+	DescribeTransfer(ctx context.Context, in *TransferName, opts ...grpc.CallOption) (*Transfer, error)
+	ListTransfers(ctx context.Context, in *ListTransfersRequest, opts ...grpc.CallOption) (*TransferList, error)
 	CreateBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error)
 	DescribeBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSetPage, error)
 	ListBackupSets(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSetList, error)
@@ -358,6 +365,36 @@ func (c *controlClient) FindRestorePoint(ctx context.Context, in *RestorePoint, 
 	return out, nil
 }
 
+func (c *controlClient) StartTransfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*Transfer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Transfer)
+	err := c.cc.Invoke(ctx, Control_StartTransfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) DescribeTransfer(ctx context.Context, in *TransferName, opts ...grpc.CallOption) (*Transfer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Transfer)
+	err := c.cc.Invoke(ctx, Control_DescribeTransfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ListTransfers(ctx context.Context, in *ListTransfersRequest, opts ...grpc.CallOption) (*TransferList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferList)
+	err := c.cc.Invoke(ctx, Control_ListTransfers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) CreateBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BackupSet)
@@ -534,6 +571,10 @@ type ControlServer interface {
 	ListTimelines(context.Context, *TimelinesRequest) (*TimelineList, error)
 	// FindRestorePoint describes a table's past as a backup, which has a point.
 	FindRestorePoint(context.Context, *RestorePoint) (*Backup, error)
+	// An export or an import goes on after StartTransfer has answered. FAILED_PRECONDITION means that its token is another's.
+	StartTransfer(context.Context, *TransferRequest) (*Transfer, error)
+	DescribeTransfer(context.Context, *TransferName) (*Transfer, error)
+	ListTransfers(context.Context, *ListTransfersRequest) (*TransferList, error)
 	CreateBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error)
 	DescribeBackupSet(context.Context, *BackupSetRequest) (*BackupSetPage, error)
 	ListBackupSets(context.Context, *BackupSetRequest) (*BackupSetList, error)
@@ -630,6 +671,15 @@ func (UnimplementedControlServer) ListTimelines(context.Context, *TimelinesReque
 }
 func (UnimplementedControlServer) FindRestorePoint(context.Context, *RestorePoint) (*Backup, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindRestorePoint not implemented")
+}
+func (UnimplementedControlServer) StartTransfer(context.Context, *TransferRequest) (*Transfer, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartTransfer not implemented")
+}
+func (UnimplementedControlServer) DescribeTransfer(context.Context, *TransferName) (*Transfer, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeTransfer not implemented")
+}
+func (UnimplementedControlServer) ListTransfers(context.Context, *ListTransfersRequest) (*TransferList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTransfers not implemented")
 }
 func (UnimplementedControlServer) CreateBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateBackupSet not implemented")
@@ -1090,6 +1140,60 @@ func _Control_FindRestorePoint_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_StartTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransferRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).StartTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_StartTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).StartTransfer(ctx, req.(*TransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_DescribeTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransferName)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DescribeTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DescribeTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DescribeTransfer(ctx, req.(*TransferName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ListTransfers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTransfersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ListTransfers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ListTransfers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ListTransfers(ctx, req.(*ListTransfersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_CreateBackupSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BackupSetRequest)
 	if err := dec(in); err != nil {
@@ -1436,6 +1540,18 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindRestorePoint",
 			Handler:    _Control_FindRestorePoint_Handler,
+		},
+		{
+			MethodName: "StartTransfer",
+			Handler:    _Control_StartTransfer_Handler,
+		},
+		{
+			MethodName: "DescribeTransfer",
+			Handler:    _Control_DescribeTransfer_Handler,
+		},
+		{
+			MethodName: "ListTransfers",
+			Handler:    _Control_ListTransfers_Handler,
 		},
 		{
 			MethodName: "CreateBackupSet",

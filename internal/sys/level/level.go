@@ -114,6 +114,9 @@ var introduced = map[Level][]string{
 		// Restores to a time.
 		"Backup.point", "RestoreRequest.point", "Restore.point", "LoadRequest.fold", "LoadResult.later_segments", "LoadCommand.ids",
 
+		// Exports and imports.
+		"Backup.transfer", "Restore.imported", "BackupJob.EXPORTING",
+
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed", "BackupSetRecord.scattered",
 	},

@@ -3,7 +3,6 @@ package request
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,7 +13,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-faster/jx"
-	"github.com/google/uuid"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
@@ -56,9 +54,7 @@ func countValues(d *jx.Decoder, room *int) error {
 }
 
 // TableID gives a table's ID the form that DynamoDB's have.
-func TableID(id uint64) string {
-	return uuid.NewSHA1(uuid.Nil, binary.BigEndian.AppendUint64(nil, id)).String()
-}
+func TableID(id uint64) string { return wire.TableUUID(id) }
 
 // OnTable is the part of a call that names an existing table.
 type OnTable struct{ TableName *string }
