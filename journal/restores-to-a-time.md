@@ -29,6 +29,7 @@ The second column was not built. It adds the measured time of a backup (6.0 s an
 |---|---|---|
 | 4 | 6.65, 6.56, 6.58 | 5.98, 6.23, 6.18 |
 | none | 3.52, 2.48, 2.42 | 2.32, 2.20, 2.30 |
+| none, with a tenth changed | 1.99, 2.20, 2.38 | 2.06, 2.06, 3.27 |
 
 The worst pair is 1.52. Both columns include the time to create and open a table, which flatters the ratio. A first run reused the table's name, and all six restores took 2.2 to 3.0 s, which looked like a wait for the name.
 

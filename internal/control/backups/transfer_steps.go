@@ -47,7 +47,7 @@ type partStep func(ctx context.Context, agent wire.BackupAgentClient, part int) 
 func (ts *Transfers) eachPart(ctx context.Context, job *wire.BackupJob, n int, code string, step partStep) ([]*wire.TransferPart, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	parts, turns := make([]*wire.TransferPart, n), ts.m.turnsOf(job)
+	parts := make([]*wire.TransferPart, n)
 	c := &coverage{
 		before:  []*wire.BackupSegment{{First: uint64(n), Last: keyspace.All.Last}},
 		leaders: func(ctx context.Context) (*keyspace.Map[string], error) { return ts.dealOut(ctx, job, n) },
@@ -57,29 +57,16 @@ func (ts *Transfers) eachPart(ctx context.Context, job *wire.BackupJob, n int, c
 			}
 		},
 	}
-	c.step = func(ctx context.Context, address string, numbers keyspace.Range) (last uint64, err error) {
-		turn := turns.at(address)
-		if err := turn.Acquire(ctx, 1); err != nil {
-			return 0, err
-		}
-		defer turn.Release(1)
-		c.calling.Add(1)
-		defer c.calling.Add(-1)
+	c.step = c.stepBy(ts.m.dial, ts.m.turnsOf(job), new(segmentList), func(ctx context.Context, agent wire.BackupAgentClient, numbers keyspace.Range) (*wire.BackupSegment, error) {
 		part, err := noted(ctx, ts.m.store, job.Backup.Id, fmt.Sprint("part-", numbers.First), func() (*wire.TransferPart, error) {
-			agent, err := ts.m.dial(address)
-			if err != nil {
-				return nil, err
-			}
 			return step(ctx, agent, int(numbers.First))
 		})
 		if s := status.Convert(err); s.Code() == codes.DataLoss {
 			stop(failure{code, s.Message()})
-		} else if err != nil {
-			err = fmt.Errorf("node %s: %s", address, s.Message())
 		}
 		parts[numbers.First] = part // a part is given to one step at a time
-		return numbers.First, err
-	}
+		return &wire.BackupSegment{Last: numbers.First}, err
+	})
 	if err := c.run(ctx); ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	} else if err != nil {
