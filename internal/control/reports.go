@@ -95,7 +95,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 }
 
 // ReportMember doesn't wait for a commit either.
-func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.ClusterLevel, error) {
+func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.MemberReportAck, error) {
 	if report.GetMember().GetRole() == wire.Process_ROUTER {
 		defer s.member.Routers.Hear(report.GetMember().GetAddress())()
 	}
@@ -106,9 +106,9 @@ func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (
 	if report.GetMember().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its sender")
 	}
-	answer := &wire.ClusterLevel{Level: uint32(s.level.Level())}
+	answer := &wire.MemberReportAck{Level: uint32(s.level.Level())}
 	if s.tooOld(report.Member.Address, report.Member.Levels) {
 		return answer, nil
 	}
-	return answer, l.unlessGone(ctx, l.with, func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
+	return answer, l.unlessGone(ctx, l.with, func(st *controller.Controller, now time.Duration) { answer.StandAside = st.ReportMember(now, report) })
 }

@@ -82,11 +82,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	obs.Registry.MustRegister(observe.Condition("heatsink_router_out_of_touch", "1 while control doesn't answer.", backend.outOfTouch.Load))
 	obs.Registry.MustRegister(observe.ClockSkew(backend.date.Skew), observe.SecretsRevision(cluster.Revision))
+	aside := &aside{disperse: door.Disperse}
 	ready := func() error {
 		if ctx.Err() != nil {
 			return errStopping
 		}
-		return backend.readyForTraffic()
+		return cmp.Or(backend.readyForTraffic(), aside.ready())
 	}
 	obs.SetReady(ready)
 	door.Mount(answeringHealthChecks(console.New(door, backend, backend.date.Now), ready))
@@ -96,6 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 		client.Reporter{
 			Role: wire.Process_ROUTER, Address: address, Ready: ready, Level: keeper, Traffic: recent.take,
 			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks, Cursor: backend.applied.Load, StreamLags: door.TakeStreamLags,
+			Lateness: dispatcher.Lateness, StandAside: aside.hear,
 		}.Run(behind, control)
 	})
 	defer func() { stop(); reporting.Wait() }()

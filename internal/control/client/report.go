@@ -30,6 +30,8 @@ type Reporter struct {
 	BadLinks   func() []string          // those of them that are only behind a bad link; nil if OutOfReach is
 	StreamLags func() map[string]uint64 // since it was last called; nil for control
 	Cursor     func() uint64            // of the last changes that a router has acted on; nil for control
+	Lateness   func() time.Duration     // a router's; nil for control
+	StandAside func(bool)               // takes control's word on that; nil if Lateness is
 }
 
 // Run reports until ctx ends. A router then says that it has stopped on purpose.
@@ -62,12 +64,18 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	if r.Cursor != nil {
 		report.Cursor = r.Cursor()
 	}
+	if r.Lateness != nil {
+		report.LatenessNs = int64(r.Lateness())
+	}
 	return report
 }
 
 func (r Reporter) send(ctx context.Context, control wire.ControlClient, timeout time.Duration, report *wire.MemberReport) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answer, _ := control.ReportMember(ctx, report) // control notices the silence
+	answer, err := control.ReportMember(ctx, report) // control notices the silence
 	r.Level.Hear(answer.GetLevel())
+	if err == nil && r.StandAside != nil {
+		r.StandAside(answer.StandAside)
+	}
 }

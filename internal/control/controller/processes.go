@@ -25,6 +25,8 @@ type process struct {
 	traffic *wire.Traffic // from its latest report
 	cursor  uint64        // of the last changes that it has acted on
 	seconds float64       // that the traffic was counted over
+
+	promptness promptness
 }
 
 func (p *process) up(now time.Duration) bool { return p.heard > 0 && now-p.heard < silence }
@@ -40,19 +42,25 @@ type processSet struct {
 	out     *outbox
 }
 
-func (ps *processSet) heard(now time.Duration, report *wire.MemberReport) {
+func (ps *processSet) heard(now time.Duration, report *wire.MemberReport) (standAside bool) {
 	address := report.Member.Address
 	ps.lags.hear(now, report.StreamLagsMs)
 	if report.Stopping {
 		ps.forget(address)
-		return
+		return false
 	}
-	if was := ps.byAddress[address]; was == nil && report.Member.Role == wire.Process_ROUTER {
+	was := ps.byAddress[address]
+	if was == nil && report.Member.Role == wire.Process_ROUTER {
 		ps.out.put(routerPrefix+address, report.Member)
 	} else if was != nil && was.missed {
 		ps.history.note(wire.Event_MEMBER, "", "%s %s is back", was.RoleName(), address)
 	}
-	ps.byAddress[address] = &process{Process: report.Member, heard: max(1, now), traffic: report.Traffic, cursor: report.Cursor, seconds: float64(report.SpanMs) / 1000}
+	p := &process{Process: report.Member, heard: max(1, now), traffic: report.Traffic, cursor: report.Cursor, seconds: float64(report.SpanMs) / 1000}
+	if was != nil {
+		p.promptness = was.promptness
+	}
+	ps.byAddress[address], p.promptness.lateness = p, time.Duration(report.LatenessNs)
+	return ps.standsAside(now, p)
 }
 
 func (ps *processSet) isRouter(address string) bool {

@@ -10,15 +10,15 @@ import (
 // statusTop is how many of the worst tables, of the busiest and of the hottest keys ClusterStatus lists.
 const statusTop = 20
 
-// ReportMember takes the report of a router or a control process.
-func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) {
+// ReportMember takes the report of a router or a control process, and says whether that is to stand aside.
+func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) (standAside bool) {
 	for _, address := range report.OutOfReach {
 		s.nodes.placement.SetOutOfReach(address, now)
 	}
 	for _, address := range report.BadLinks {
 		s.nodes.placement.SetBadLink(address, now)
 	}
-	s.processes.heard(now, report)
+	standAside = s.processes.heard(now, report)
 	s.history.add(report.Traffic)
 	for _, part := range report.Traffic.GetTables() {
 		if t := s.tables.byName[part.Table]; t != nil {
@@ -27,6 +27,7 @@ func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) 
 			}
 		}
 	}
+	return standAside
 }
 
 // DescribeHistory returns what is remembered of a stretch of time.

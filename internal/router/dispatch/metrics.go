@@ -41,6 +41,8 @@ func newMetrics(registry prometheus.Registerer, d *Dispatcher) metrics {
 	gauge("leaderless_partitions", "Partitions for whose leader requests are waiting.", func(s routing.Stats) float64 { return float64(s.Holds) })
 	gauge("queued_requests", "Requests that wait for room in an overloaded node's window.", func(s routing.Stats) float64 { return float64(s.Queued) })
 	gauge("lateness_seconds", "How much longer than usual round trips to most nodes take.", func(s routing.Stats) float64 { return s.Lateness.Seconds() })
+	gauge("lag_seconds", "How long answers have lately waited for the router itself, at the most.", func(s routing.Stats) float64 { return s.Lag.Seconds() })
+	gauge("lossy_links_ratio", "Share of the links to nodes that have lately seemed to lose a packet. From an eighth on, all windows shrink.", func(s routing.Stats) float64 { return s.LossyLinks })
 	factory.NewCounterFunc(prometheus.CounterOpts(opts("ranks_heard_total", "Ranks of busy keys heard from leaders. Beyond about 22,000 a second the router rations them.")),
 		func() float64 { return float64(d.shedder.RanksHeard()) })
 	seconds := func(name, help string, sum *atomic.Int64) {

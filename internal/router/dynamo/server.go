@@ -201,6 +201,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return s.http.Serve(ctx, listener)
 }
 
+// Disperse is that of httpd.Server.
+func (s *Server) Disperse() { s.http.Disperse() }
+
 // handle is an httpd.Handler.
 func (s *Server) handle(x *httpd.Exchange) (answered bool) {
 	c := s.newCall(x)

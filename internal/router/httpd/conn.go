@@ -54,6 +54,7 @@ type conn struct {
 	interrupt chan struct{} // ends a wait for a turn, once it has been evicted for its memory
 
 	sender       uint64        // who last proved that they use it or, until then, who last said so
+	era          uint32        // the server's, as it was accepted
 	hasTurn      bool          // see turns.go
 	turnsHad     uint8         // up to sparedTurns
 	answeredOnce bool          // a response has been made for it
@@ -172,7 +173,7 @@ func (c *conn) handle() (answered bool) {
 
 func (c *conn) beginResponse() {
 	x := c.x
-	x.last = x.last || x.Err != nil || c.evicted.Load() != nil
+	x.last = x.last || x.Err != nil || c.evicted.Load() != nil || c.era != c.server.era.Load()
 	x.format()
 	c.releaseBody()
 	c.answeredOnce, c.heavy, c.delayed = true, x.Heavy, 0

@@ -22,6 +22,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/sys/evloop"
@@ -79,7 +80,11 @@ type Server struct {
 
 	backlog backlog
 	roster  *roster
+	era     atomic.Uint32 // moves on with each Disperse
 }
+
+// Disperse has each connection that is open now closed after its next response, so that its client goes through the load balancer again.
+func (s *Server) Disperse() { s.era.Add(1) }
 
 // Serve answers clients until the context ends, and returns once their requests have been answered.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
@@ -124,7 +129,7 @@ func clientOf(socket net.Conn) netip.Addr {
 }
 
 func (s *Server) admit(n newcomer) {
-	c := &conn{server: s, slot: n.slot, client: clientOf(n.socket), socket: n.socket, finished: make(chan struct{}, 1), interrupt: make(chan struct{}, 1)}
+	c := &conn{server: s, era: s.era.Load(), slot: n.slot, client: clientOf(n.socket), socket: n.socket, finished: make(chan struct{}, 1), interrupt: make(chan struct{}, 1)}
 	c.clientSum = crc32.ChecksumIEEE(c.client.Unmap().AsSlice())
 	if err := c.adopt(); err != nil {
 		slog.Debug("can't accept a connection", "err", err)

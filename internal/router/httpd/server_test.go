@@ -492,3 +492,12 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestDispersingClosesEachOpenConnectionAfterAnAnswerAndSparesNewOnes(t *testing.T) {
+	everyWay(t, roomy, echo, func(t *testing.T, s *site) {
+		old := s.trusted()
+		s.Disperse()
+		old.send(post("one more")).expect(200, "one more").expectEnd()
+		s.trusted().send(post("again")).expect(200, "again")
+	})
+}

@@ -179,8 +179,9 @@ func (n *node) windowSize(now time.Duration) int {
 }
 
 // aim allows a try two round trips, and its waits for the pace, which are on average half of the most.
+// The router's own lag delays it as it leaves and as it comes back, and is no queue of the node's.
 func (n *node) aim(now time.Duration) aim {
-	a := aim{path: n.link.Path(), paced: liveness.PacedHops * n.link.Pace() / 2, queued: targetDelay, growth: backlogGrowth}
+	a := aim{path: n.link.Path() + 2*n.link.Lag(now), paced: liveness.PacedHops * n.link.Pace() / 2, queued: targetDelay, growth: backlogGrowth}
 	if n.link.Strained(now) {
 		a.growth = strainedGrowth
 	}
@@ -407,6 +408,7 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 		return
 	}
 	r.now = now
+	r.notePause() // on waking, answers may come before the beat
 	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
 	if batch.StampNs > s.stamp {
 		s.stamp, s.losing = batch.StampNs, batch.Losing

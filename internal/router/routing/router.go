@@ -61,9 +61,9 @@ type Stats struct {
 	Held, Evicted, Shared, Inquired   uint64
 	OverCapacity, OverWindow          uint64
 
-	Holds, Queued int
-	CapacityUsed  float64
-	Lateness      time.Duration
+	Holds, Queued            int
+	CapacityUsed, LossyLinks float64
+	Lateness, Lag            time.Duration
 }
 
 // A Router holds what a router's tables share. After any call, Tick must be called by the time that Due says.
@@ -156,9 +156,13 @@ func (r *Router) watch(n *node) {
 	}
 }
 
-// notePause takes a beat that is later than any delay of a router that keeps up for a pause.
+// notePause takes a beat that is overdue for the router's own lag, since answers wait as it does. If no router that keeps up is so late, it is a pause.
 func (r *Router) notePause() {
-	if late := r.now - r.nextBeat; r.nextBeat != 0 && late > targetDelay {
+	late := r.now - r.nextBeat
+	if r.nextBeat == 0 || late <= lateBeat {
+		return
+	}
+	if r.account.Lagged(r.now, late); late > targetDelay {
 		r.woke, r.slept = r.now, late
 	}
 }
@@ -216,6 +220,7 @@ func (r *Router) Stats(now time.Duration) Stats {
 	r.account.Review(now)
 	s := r.stats
 	s.Holds, s.CapacityUsed, s.Lateness = len(r.holds), float64(r.capacity.taken)/places, r.account.Lateness()
+	s.Lag, s.LossyLinks = r.account.Lag(now), r.account.LossyShare()
 	for _, n := range r.watched {
 		s.Queued += n.window.waiting()
 	}

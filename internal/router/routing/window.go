@@ -146,7 +146,7 @@ func (w *window) observe(now time.Duration, behind int, took time.Duration) {
 
 // An aim is what a window is sized for, which depends on the state of its link.
 type aim struct {
-	path, paced time.Duration // the parts of a try's delay that are no queue
+	path, paced time.Duration // the parts of a try's delay that are no queue of its node's
 	queued      time.Duration // the rest
 	growth      float64       // the most in a round trip, while calls wait
 }

@@ -23,7 +23,9 @@ type Account struct {
 	feared        time.Duration // the same, by silence and single round trips, until the links prove to be on time
 	heard         time.Duration // the latest word on any link
 	deafUntil     time.Duration // the first word after the last time that there was none for deafAfter
-	lossyUntil    time.Duration // see Link.Overflows
+	lag, laggedAt time.Duration // see Lag
+	inUse, lossy  int           // links, as of the last Review and any loss since
+	lossyUntil    time.Duration // the latest of theirs
 	reviewed      time.Duration
 	silenceCounts bool // as lateness, at the last Review
 	scratch       []time.Duration
@@ -36,10 +38,12 @@ type Link struct {
 	reported      time.Duration // the other process's own lateness
 	reportedAt    time.Duration // when it had it, at the earliest
 	owed          time.Duration // since when an answer is, or zero
+	excused       time.Duration // what that has been put off by, for this process's stalls
 	used          time.Duration // when an answer was last expected or heard
 	slowSince     time.Duration // since when its round trips have been very late, or zero
 	pacedAt       time.Duration // when it last was, or zero
 	strainedUntil time.Duration // see Strained
+	lossyUntil    time.Duration // see Overflows
 }
 
 // Add starts a link.
@@ -67,6 +71,10 @@ func (a *Account) Review(now time.Duration) {
 		return
 	}
 	a.reviewed, a.silenceCounts = now, a.silenceIsLateness(now)
+	if a.Lag(now) == 0 { // which spares every later call the arithmetic
+		a.lag = 0
+	}
+	a.countLinks(now)
 	late := max(0, a.reachedBy(now, 3, a.latenessOf)-jitter)
 	switch {
 	case late > a.lateness:
@@ -86,6 +94,21 @@ func (a *Account) Review(now time.Duration) {
 		a.feared = 0
 	}
 }
+
+func (a *Account) countLinks(now time.Duration) {
+	a.inUse, a.lossy = 0, 0
+	for _, l := range a.links {
+		if now < l.lossyUntil {
+			a.lossy++
+		}
+		if l.inUse(now) || now < l.lossyUntil {
+			a.inUse++
+		}
+	}
+}
+
+// LossyShare is the part of the links that have lately seemed to lose a packet.
+func (a *Account) LossyShare() float64 { return float64(a.lossy) / float64(max(1, a.inUse, a.lossy)) }
 
 // onTime reports whether the links all answer promptly, or nearly all if they are many. The end of a cut looks for a moment like the
 // onset of an overload: some links are still silent, and the others bring old echoes. That must not put off the next election by seconds.
@@ -195,16 +218,33 @@ func (a *Account) Rejoining(now time.Duration) (until time.Duration) {
 func (a *Account) Stalled(now, length time.Duration) {
 	for _, l := range a.links {
 		if l.owed != 0 {
-			l.owed = min(l.owed+length, now)
+			more := min(length, max(0, excusedStalls*length-l.excused))
+			l.owed, l.excused = min(l.owed+more, now), l.excused+more
 		}
 	}
 }
+
+// Lagged takes the news that work has waited so long for this process. It may be told of one wait many times.
+func (a *Account) Lagged(now, length time.Duration) {
+	a.lag, a.laggedAt = max(a.Lag(now), min(length, maxLag)), now
+}
+
+// Lag is the longest of those waits, fading. Any recent message may have waited as long, to leave or to be read.
+func (a *Account) Lag(now time.Duration) time.Duration {
+	if a.lag == 0 {
+		return 0
+	}
+	return approach(a.lag, 0, now-a.laggedAt, peakMemory)
+}
+
+// Lag is that of the link's account.
+func (l *Link) Lag(now time.Duration) time.Duration { return l.account.Lag(now) }
 
 // Expect notes that an answer is owed from the given time on, unless one is owed already.
 func (l *Link) Expect(from time.Duration) {
 	l.used = max(l.used, from)
 	if l.owed == 0 {
-		l.owed = max(from, 1)
+		l.owed, l.excused = max(from, 1), 0
 	}
 }
 
@@ -234,8 +274,11 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 	l.reportedAt = now - roundTrip
 	l.trips.add(now, max(roundTrip, 0))
 	l.Delayed(now, l.trips.excess(roundTrip))
-	if roundTrip-l.trips.recent.value() >= firstRetransmission {
-		l.account.lossyUntil = now + recentMemory
+	if beyond := roundTrip - l.trips.recent.value() - firstRetransmission; beyond >= 0 && beyond >= l.Lag(now) {
+		if now >= l.lossyUntil {
+			l.account.lossy++
+		}
+		l.lossyUntil, l.account.lossyUntil = now+recentMemory, now+recentMemory
 	}
 	// Against the quickest trip, however long that is: a path that has always been long is not bad.
 	if roundTrip-l.trips.quickest.value() < badAt {
@@ -285,11 +328,15 @@ func (l *Link) StrainedSince(at time.Duration) bool {
 	return l.Pace() > 0 || l.strainedUntil > max(at, 0)+recentMemory
 }
 
-// Overflows reports whether the link is strained, and a round trip on any has lately taken as long as one does that loses a packet.
-// A full link loses packets, and one that is only late does not. Which connection loses one is chance, so all are taken as witnesses.
+// Overflows reports whether the link is strained, and a round trip has lately taken as long as one does that loses a packet.
+// A full link loses packets, and one that is only late does not. Which connection loses one is chance, so the others are witnesses too.
 func (l *Link) Overflows(now time.Duration) bool {
-	return now < l.account.lossyUntil && l.Strained(now)
+	a := l.account
+	return (now < l.lossyUntil || now < a.lossyUntil && LossIsShared(a.lossy, a.inUse)) && l.Strained(now)
 }
+
+// LossIsShared reports whether so many connections that have lost packets, out of so many, show that what they share is full.
+func LossIsShared(lossy, all int) bool { return lossWitnesses*lossy >= all }
 
 // Strained reports whether any of the links is.
 func (a *Account) Strained(now time.Duration) bool {

@@ -23,6 +23,13 @@ const (
 	strainAt = 50 * time.Millisecond
 	// TCP waits at least this long before it sends a lost packet again, unless later ones show the loss.
 	firstRetransmission = 200 * time.Millisecond
+	// One link in lossWitnesses must have lost a packet for the others to be taken as full too. Among hundreds, some always seem to have.
+	lossWitnesses = 8
+	// A process that lags by more than this is overloaded, or has been paused, and is excused no further.
+	maxLag = time.Second
+	// A silence is put down to the process's own stalls for at most so many times the latest: the question may have
+	// waited for one, and the answer for another. To excuse them all would stop the clock of one that is always short of CPU.
+	excusedStalls = 3
 	// A link has a say for this long after its last use.
 	inUseFor = 2 * time.Second
 

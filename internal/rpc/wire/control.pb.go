@@ -5276,10 +5276,10 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18F \x01(\tR\x04node\x12\x10\n" +
 	"\x03via\x18G \x01(\tR\x03via\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xd5\x12\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xd8\x12\n" +
 	"\aControl\x12=\n" +
-	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
-	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x129\n" +
+	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12G\n" +
+	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x1c.heatsink.v1.MemberReportAck\x129\n" +
 	"\fConfirmSpare\x12\x15.heatsink.v1.Identity\x1a\x12.heatsink.v1.Empty\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
 	"\vUpdateTable\x12\x18.heatsink.v1.TableUpdate\x1a\x12.heatsink.v1.Table\x129\n" +
@@ -5422,7 +5422,7 @@ var file_control_proto_goTypes = []any{
 	(*HistoryRequest)(nil),     // 84: heatsink.v1.HistoryRequest
 	(*UpgradeRequest)(nil),     // 85: heatsink.v1.UpgradeRequest
 	(*NodeReportAck)(nil),      // 86: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 87: heatsink.v1.ClusterLevel
+	(*MemberReportAck)(nil),    // 87: heatsink.v1.MemberReportAck
 	(*BackupSet)(nil),          // 88: heatsink.v1.BackupSet
 	(*BackupSetPage)(nil),      // 89: heatsink.v1.BackupSetPage
 	(*BackupSetList)(nil),      // 90: heatsink.v1.BackupSetList
@@ -5546,7 +5546,7 @@ var file_control_proto_depIdxs = []int32{
 	54,  // 113: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
 	55,  // 114: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
 	86,  // 115: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	87,  // 116: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	87,  // 116: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
 	82,  // 117: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
 	7,   // 118: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
 	7,   // 119: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table

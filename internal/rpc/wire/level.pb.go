@@ -76,7 +76,7 @@ func (x *Levels) GetNewest() uint32 {
 	return 0
 }
 
-// A ClusterLevel is the catalog's record, and control's answer to a router's or a control process's report.
+// A ClusterLevel is the catalog's record.
 type ClusterLevel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`

@@ -66,7 +66,7 @@ func (x Process_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Process_Role.Descriptor instead.
 func (Process_Role) EnumDescriptor() ([]byte, []int) {
-	return file_traffic_proto_rawDescGZIP(), []int{4, 0}
+	return file_traffic_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Event_Kind int32
@@ -118,7 +118,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_traffic_proto_rawDescGZIP(), []int{6, 0}
+	return file_traffic_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Traffic is in requests for items, or in those a second. Each entry of a batch is one.
@@ -329,6 +329,7 @@ type MemberReport struct {
 	BadLinks      []string               `protobuf:"bytes,21,rep,name=bad_links,json=badLinks,proto3" json:"bad_links,omitempty"`                                                                                           // those of them that do answer it, but over a bad link
 	Cursor        uint64                 `protobuf:"varint,50,opt,name=cursor,proto3" json:"cursor,omitempty"`                                                                                                              // of the last Changes that a router has acted on
 	StreamLagsMs  map[string]uint64      `protobuf:"bytes,152,rep,name=stream_lags_ms,json=streamLagsMs,proto3" json:"stream_lags_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by table: how far behind its consumers have been, for the worst
+	LatenessNs    int64                  `protobuf:"varint,100,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"`                                                                                   // what a router's own delays and its network's add to its round trips
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +420,65 @@ func (x *MemberReport) GetStreamLagsMs() map[string]uint64 {
 	return nil
 }
 
+func (x *MemberReport) GetLatenessNs() int64 {
+	if x != nil {
+		return x.LatenessNs
+	}
+	return 0
+}
+
+type MemberReportAck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`                               // the cluster's
+	StandAside    bool                   `protobuf:"varint,100,opt,name=stand_aside,json=standAside,proto3" json:"stand_aside,omitempty"` // the router is to fail /readyz
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberReportAck) Reset() {
+	*x = MemberReportAck{}
+	mi := &file_traffic_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberReportAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberReportAck) ProtoMessage() {}
+
+func (x *MemberReportAck) ProtoReflect() protoreflect.Message {
+	mi := &file_traffic_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberReportAck.ProtoReflect.Descriptor instead.
+func (*MemberReportAck) Descriptor() ([]byte, []int) {
+	return file_traffic_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MemberReportAck) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *MemberReportAck) GetStandAside() bool {
+	if x != nil {
+		return x.StandAside
+	}
+	return false
+}
+
 // A Process is a router or a control process. Storage nodes have more to say, in NodeStatus.
 type Process struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -436,7 +496,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_traffic_proto_msgTypes[4]
+	mi := &file_traffic_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +508,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_traffic_proto_msgTypes[4]
+	mi := &file_traffic_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +521,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_traffic_proto_rawDescGZIP(), []int{4}
+	return file_traffic_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Process) GetRole() Process_Role {
@@ -527,7 +587,7 @@ type Minute struct {
 
 func (x *Minute) Reset() {
 	*x = Minute{}
-	mi := &file_traffic_proto_msgTypes[5]
+	mi := &file_traffic_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +599,7 @@ func (x *Minute) String() string {
 func (*Minute) ProtoMessage() {}
 
 func (x *Minute) ProtoReflect() protoreflect.Message {
-	mi := &file_traffic_proto_msgTypes[5]
+	mi := &file_traffic_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +612,7 @@ func (x *Minute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Minute.ProtoReflect.Descriptor instead.
 func (*Minute) Descriptor() ([]byte, []int) {
-	return file_traffic_proto_rawDescGZIP(), []int{5}
+	return file_traffic_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Minute) GetStart() int64 {
@@ -602,7 +662,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_traffic_proto_msgTypes[6]
+	mi := &file_traffic_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +674,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_traffic_proto_msgTypes[6]
+	mi := &file_traffic_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +687,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_traffic_proto_rawDescGZIP(), []int{6}
+	return file_traffic_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -670,7 +730,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_traffic_proto_msgTypes[7]
+	mi := &file_traffic_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +742,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_traffic_proto_msgTypes[7]
+	mi := &file_traffic_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +755,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_traffic_proto_rawDescGZIP(), []int{7}
+	return file_traffic_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryRequest) GetFrom() int64 {
@@ -730,7 +790,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_traffic_proto_msgTypes[8]
+	mi := &file_traffic_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +802,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_traffic_proto_msgTypes[8]
+	mi := &file_traffic_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +815,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_traffic_proto_rawDescGZIP(), []int{8}
+	return file_traffic_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *History) GetSum() *Minute {
@@ -790,7 +850,7 @@ type MinuteTotals struct {
 
 func (x *MinuteTotals) Reset() {
 	*x = MinuteTotals{}
-	mi := &file_traffic_proto_msgTypes[9]
+	mi := &file_traffic_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +862,7 @@ func (x *MinuteTotals) String() string {
 func (*MinuteTotals) ProtoMessage() {}
 
 func (x *MinuteTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_traffic_proto_msgTypes[9]
+	mi := &file_traffic_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +875,7 @@ func (x *MinuteTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinuteTotals.ProtoReflect.Descriptor instead.
 func (*MinuteTotals) Descriptor() ([]byte, []int) {
-	return file_traffic_proto_rawDescGZIP(), []int{9}
+	return file_traffic_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MinuteTotals) GetStart() int64 {
@@ -860,7 +920,7 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x01R\brequests\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x01R\arefused\"\x93\x03\n" +
+	"\arefused\x18\x05 \x01(\x01R\arefused\"\xb4\x03\n" +
 	"\fMemberReport\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x1a\n" +
 	"\bstopping\x18\x02 \x01(\bR\bstopping\x12\x17\n" +
@@ -870,10 +930,16 @@ const file_traffic_proto_rawDesc = "" +
 	"outOfReach\x12\x1b\n" +
 	"\tbad_links\x18\x15 \x03(\tR\bbadLinks\x12\x16\n" +
 	"\x06cursor\x182 \x01(\x04R\x06cursor\x12R\n" +
-	"\x0estream_lags_ms\x18\x98\x01 \x03(\v2+.heatsink.v1.MemberReport.StreamLagsMsEntryR\fstreamLagsMs\x1a?\n" +
+	"\x0estream_lags_ms\x18\x98\x01 \x03(\v2+.heatsink.v1.MemberReport.StreamLagsMsEntryR\fstreamLagsMs\x12\x1f\n" +
+	"\vlateness_ns\x18d \x01(\x03R\n" +
+	"latenessNs\x1a?\n" +
 	"\x11StreamLagsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x16\x10\x17\"\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x16\x10\x17\"H\n" +
+	"\x0fMemberReportAck\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12\x1f\n" +
+	"\vstand_aside\x18d \x01(\bR\n" +
+	"standAside\"\x82\x02\n" +
 	"\aProcess\x12-\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x19.heatsink.v1.Process.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -932,38 +998,39 @@ func file_traffic_proto_rawDescGZIP() []byte {
 }
 
 var file_traffic_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_traffic_proto_goTypes = []any{
-	(Process_Role)(0),      // 0: heatsink.v1.Process.Role
-	(Event_Kind)(0),        // 1: heatsink.v1.Event.Kind
-	(*Traffic)(nil),        // 2: heatsink.v1.Traffic
-	(*TableTraffic)(nil),   // 3: heatsink.v1.TableTraffic
-	(*KeyTraffic)(nil),     // 4: heatsink.v1.KeyTraffic
-	(*MemberReport)(nil),   // 5: heatsink.v1.MemberReport
-	(*Process)(nil),        // 6: heatsink.v1.Process
-	(*Minute)(nil),         // 7: heatsink.v1.Minute
-	(*Event)(nil),          // 8: heatsink.v1.Event
-	(*HistoryRequest)(nil), // 9: heatsink.v1.HistoryRequest
-	(*History)(nil),        // 10: heatsink.v1.History
-	(*MinuteTotals)(nil),   // 11: heatsink.v1.MinuteTotals
-	nil,                    // 12: heatsink.v1.MemberReport.StreamLagsMsEntry
-	nil,                    // 13: heatsink.v1.Minute.OmittedByTableEntry
-	(*Levels)(nil),         // 14: heatsink.v1.Levels
+	(Process_Role)(0),       // 0: heatsink.v1.Process.Role
+	(Event_Kind)(0),         // 1: heatsink.v1.Event.Kind
+	(*Traffic)(nil),         // 2: heatsink.v1.Traffic
+	(*TableTraffic)(nil),    // 3: heatsink.v1.TableTraffic
+	(*KeyTraffic)(nil),      // 4: heatsink.v1.KeyTraffic
+	(*MemberReport)(nil),    // 5: heatsink.v1.MemberReport
+	(*MemberReportAck)(nil), // 6: heatsink.v1.MemberReportAck
+	(*Process)(nil),         // 7: heatsink.v1.Process
+	(*Minute)(nil),          // 8: heatsink.v1.Minute
+	(*Event)(nil),           // 9: heatsink.v1.Event
+	(*HistoryRequest)(nil),  // 10: heatsink.v1.HistoryRequest
+	(*History)(nil),         // 11: heatsink.v1.History
+	(*MinuteTotals)(nil),    // 12: heatsink.v1.MinuteTotals
+	nil,                     // 13: heatsink.v1.MemberReport.StreamLagsMsEntry
+	nil,                     // 14: heatsink.v1.Minute.OmittedByTableEntry
+	(*Levels)(nil),          // 15: heatsink.v1.Levels
 }
 var file_traffic_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Traffic.tables:type_name -> heatsink.v1.TableTraffic
 	4,  // 1: heatsink.v1.Traffic.keys:type_name -> heatsink.v1.KeyTraffic
-	6,  // 2: heatsink.v1.MemberReport.member:type_name -> heatsink.v1.Process
+	7,  // 2: heatsink.v1.MemberReport.member:type_name -> heatsink.v1.Process
 	2,  // 3: heatsink.v1.MemberReport.traffic:type_name -> heatsink.v1.Traffic
-	12, // 4: heatsink.v1.MemberReport.stream_lags_ms:type_name -> heatsink.v1.MemberReport.StreamLagsMsEntry
+	13, // 4: heatsink.v1.MemberReport.stream_lags_ms:type_name -> heatsink.v1.MemberReport.StreamLagsMsEntry
 	0,  // 5: heatsink.v1.Process.role:type_name -> heatsink.v1.Process.Role
-	14, // 6: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
+	15, // 6: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
 	2,  // 7: heatsink.v1.Minute.traffic:type_name -> heatsink.v1.Traffic
-	8,  // 8: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
-	13, // 9: heatsink.v1.Minute.omitted_by_table:type_name -> heatsink.v1.Minute.OmittedByTableEntry
+	9,  // 8: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
+	14, // 9: heatsink.v1.Minute.omitted_by_table:type_name -> heatsink.v1.Minute.OmittedByTableEntry
 	1,  // 10: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
-	7,  // 11: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
-	11, // 12: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
+	8,  // 11: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
+	12, // 12: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -983,7 +1050,7 @@ func file_traffic_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_traffic_proto_rawDesc), len(file_traffic_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

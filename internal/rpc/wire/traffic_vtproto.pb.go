@@ -110,6 +110,7 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.SpanMs = m.SpanMs
 	r.Traffic = m.Traffic.CloneVT()
 	r.Cursor = m.Cursor
+	r.LatenessNs = m.LatenessNs
 	if rhs := m.OutOfReach; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -135,6 +136,24 @@ func (m *MemberReport) CloneVT() *MemberReport {
 }
 
 func (m *MemberReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *MemberReportAck) CloneVT() *MemberReportAck {
+	if m == nil {
+		return (*MemberReportAck)(nil)
+	}
+	r := new(MemberReportAck)
+	r.Level = m.Level
+	r.StandAside = m.StandAside
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *MemberReportAck) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -441,6 +460,9 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 	if this.Cursor != that.Cursor {
 		return false
 	}
+	if this.LatenessNs != that.LatenessNs {
+		return false
+	}
 	if len(this.StreamLagsMs) != len(that.StreamLagsMs) {
 		return false
 	}
@@ -458,6 +480,28 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 
 func (this *MemberReport) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*MemberReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *MemberReportAck) EqualVT(that *MemberReportAck) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Level != that.Level {
+		return false
+	}
+	if this.StandAside != that.StandAside {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *MemberReportAck) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MemberReportAck)
 	if !ok {
 		return false
 	}
@@ -913,6 +957,13 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.LatenessNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatenessNs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Cursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cursor))
 		i--
@@ -976,6 +1027,56 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MemberReportAck) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MemberReportAck) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MemberReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StandAside {
+		i--
+		if m.StandAside {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1475,6 +1576,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	if m.Cursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cursor))
 	}
+	if m.LatenessNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatenessNs))
+	}
 	if len(m.StreamLagsMs) > 0 {
 		for k, v := range m.StreamLagsMs {
 			_ = k
@@ -1482,6 +1586,22 @@ func (m *MemberReport) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *MemberReportAck) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Level != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
+	if m.StandAside {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2341,6 +2461,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatenessNs", wireType)
+			}
+			m.LatenessNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatenessNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 152:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StreamLagsMs", wireType)
@@ -2454,6 +2593,96 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StreamLagsMs[mapkey] = mapvalue
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MemberReportAck) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MemberReportAck: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MemberReportAck: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandAside", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandAside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,65 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A router that is far later than the others stands aside: it fails /readyz, so that its load balancer sends the work elsewhere.
+// Control decides that, since only one who sees them all can be sure to leave enough. See journal/starved-routers.md.
+const (
+	// It must be so late, and stragglerRatio times as late as the median router, in stragglerReports in a row. One pause is no reason.
+	stragglerLateness, stragglerRatio, stragglerReports = 50 * time.Millisecond, 4, 3
+	// So many routers must serve for each that stands aside, which gives them at most a quarter more to do.
+	servingForEachAside = 4
+	// An idle router can't tell whether it would be late under load, so after asideFor it is tried again.
+	asideFor = 30 * time.Second
+)
+
+// A promptness is what is known of a router's speed. It outlasts the router's reports, and is not stored.
+type promptness struct {
+	lateness    time.Duration
+	lateReports int // in a row
+	asideUntil  time.Duration
+}
+
+// standsAside judges a router that has just reported its lateness.
+func (ps *processSet) standsAside(now time.Duration, p *process) bool {
+	s := &p.promptness
+	aside := now < s.asideUntil
+	if !aside && (s.lateness < stragglerLateness || p.Waiting != "") {
+		s.lateReports = 0
+		return false
+	}
+	serving, othersAside := ps.routersBesides(now, p)
+	switch {
+	case len(serving) < servingForEachAside*(othersAside+1): // which also brings it back early if others have gone
+		*s = promptness{lateness: s.lateness}
+	case aside:
+	case s.lateness < stragglerRatio*serving[len(serving)/2]:
+		s.lateReports = 0
+	default:
+		if s.lateReports++; s.lateReports >= stragglerReports {
+			s.lateReports, s.asideUntil = 0, now+asideFor
+			ps.history.note(wire.Event_MEMBER, "", "router %s is much later than the others, and stands aside for %v", p.Address, asideFor)
+		}
+	}
+	return now < s.asideUntil
+}
+
+// routersBesides returns the lateness of each other router that serves, in order, and how many stand aside.
+func (ps *processSet) routersBesides(now time.Duration, one *process) (serving []time.Duration, aside int) {
+	for _, p := range ps.byAddress {
+		switch {
+		case p == one || p.Role != wire.Process_ROUTER || !p.up(now):
+		case now < p.promptness.asideUntil:
+			aside++
+		case p.Waiting == "":
+			serving = append(serving, p.promptness.lateness)
+		}
+	}
+	slices.Sort(serving)
+	return serving, aside
+}
