@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/intake"
 	"heatsink/internal/node/peers"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/shard"
@@ -32,6 +33,8 @@ type mesh struct {
 
 	echoed atomic.Int64 // for the tracker: the latest stamp that a router has echoed
 	late   atomic.Int64 // the tracker's lateness, for those who can't wait for the lock
+
+	ambient intake.Ambient
 
 	mu       sync.RWMutex
 	tracker  *peers.Tracker
@@ -78,6 +81,7 @@ func (m *mesh) run() {
 			}
 			timer.Reset(m.tracker.Tick(now) - now)
 			m.late.Store(int64(m.tracker.Lateness()))
+			m.ambient.Observe(now, m.tracker.Lateness(), &m.node.losses)
 			slow, closer = m.tracker.Slow(), m.tracker.CloserToControl(now)
 			m.effort.spin(min(m.tracker.Spinners(now), m.node.cfg.cores()))
 			if now >= sweepAt {

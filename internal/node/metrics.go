@@ -28,6 +28,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	e.gauge("queueing_seconds", "Median wait of cold requests to be taken up, while there are a great many or it is long.", n.congestion.Queueing(n.now()).Seconds())
 
 	e.gauge("lateness_seconds", "How much longer than usual round trips to most peers take.", n.mesh.lateness().Seconds())
+	e.gauge("tolerated_lateness_seconds", "The lateness for which no hot key is refused, since the node is about half as late without them.", n.mesh.ambient.Tolerated().Seconds())
 	e.gauge("slow", "1 while the node leaves leading to others, because it is much later than they are.", oneIf(n.currentConditions().Slow))
 
 	alive, dead := n.mesh.census()

@@ -23,12 +23,14 @@ type routerStream struct {
 	replies *link.Outbox[*wire.Reply]
 	broken  chan error
 	echo    intake.Echo
+	witness intake.Witness
 	ranks   heat.Allowance
 }
 
 func (r *routerStream) Reply(reply *wire.Reply, flow queue.Flow) {
 	// A write waits for the rest of one sync and for all of the next, whatever the load.
 	reply.OwnNs += 2 * r.node.syncer.latest.Load()
+	r.node.mesh.ambient.Count(reply, flow)
 	if dropped := r.replies.Put(flow, reply, intake.ReplySize(reply)); len(dropped) > 0 {
 		r.fail(errNotReading)
 	}
@@ -67,7 +69,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		now := n.now()
 		r.echo.Hear(now, batch)
 		r.ranks.Earn(now, batch)
-		n.losses.Hear(now, batch)
+		n.losses.Hear(now, &r.witness, batch)
 		n.mesh.routerEchoed(batch.EchoNs)
 		if batch.Ping && !n.silent(frozenToRouters) {
 			r.replies.Wake()

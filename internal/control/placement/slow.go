@@ -14,10 +14,10 @@ const fewSlow = 5
 // staySlow returns the nodes that have had their grace. That begins anew while too many are slow.
 func (pl *plan) staySlow() (slow []*node) {
 	for _, n := range pl.nodes {
-		if n.condition.running() && n.congestion.slow {
-			slow = append(slow, n)
-		} else {
+		if !n.congestion.slow {
 			n.slowness = imbalance{}
+		} else if n.condition.running() { // a report that its full link has lost doesn't begin the grace anew
+			slow = append(slow, n)
 		}
 	}
 	few := len(slow) <= max(1, running(pl.nodes)/fewSlow)

@@ -21,13 +21,15 @@ import (
 )
 
 // A Host is the shard that owns a Gate. Its methods may call back into the Gate,
-// except for MintUntil, Lateness and Send.
+// except for MintUntil, Lateness, NodeLevel and Send.
 type Host interface {
 	// MintUntil says until when this node is sure to be the partition's only minter.
 	// It is asked often, and may return an earlier time than before (at a handover).
 	MintUntil(table, partition uint64) time.Duration
 	// Lateness is that of the node (package liveness).
 	Lateness() time.Duration
+	// NodeLevel says how much room the node has, on the scale of the other limits.
+	NodeLevel() float64
 	// Send may lose or delay the message, but must not deliver it twice.
 	Send(address string, table uint64, m *wire.AdmissionMessage)
 	// Resolve ends the wait of a ticket. It is called only from Tick.

@@ -18,8 +18,8 @@ type lone struct {
 	gate     *admission.Gate
 	now      time.Duration
 	lease    time.Duration
-	unleased uint64 // a partition that has none
-	lateness time.Duration
+	unleased uint64  // a partition that has none
+	strain   float64 // what the node's level lacks of 1
 	resolved map[*admission.Ticket]admission.Decision
 	fresh    uint64
 	hints    heat.Bulletin
@@ -44,7 +44,8 @@ func (n *lone) MintUntil(_, partition uint64) time.Duration {
 	return n.lease
 }
 
-func (n *lone) Lateness() time.Duration                            { return n.lateness }
+func (n *lone) Lateness() time.Duration                            { return 0 }
+func (n *lone) NodeLevel() float64                                 { return 1 - n.strain }
 func (n *lone) Send(_ string, _ uint64, m *wire.AdmissionMessage)  { n.sent = append(n.sent, m) }
 func (n *lone) Split(_, _ uint64, _ split.Plan)                    {}
 func (n *lone) Resolve(tk *admission.Ticket, d admission.Decision) { n.resolved[tk] = d }

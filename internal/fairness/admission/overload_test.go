@@ -52,6 +52,7 @@ func newMesh(tables uint64) *mesh {
 }
 
 func (n *member) Lateness() time.Duration          { return 0 }
+func (n *member) NodeLevel() float64               { return 1 }
 func (n *member) Split(uint64, uint64, split.Plan) {}
 
 func (n *member) MintUntil(_, _ uint64) time.Duration {
@@ -166,9 +167,9 @@ func TestWhatIsAskedOfSilentNodesDoesNotGrowWithTheTables(t *testing.T) {
 
 func TestOnALateNodeOnlyFloodsAreRefused(t *testing.T) {
 	const flooding, steady = 1, 2
-	for _, late := range []time.Duration{0, 20 * time.Millisecond} {
+	for _, late := range []float64{0, 0.8} {
 		n := newLone(100_000, 100_000)
-		n.lateness = late
+		n.strain = late
 		served := map[uint64]int{}
 		offer := func(hash uint64) {
 			if tk, d := n.offer(write(hash, 1)); d.Verdict == admission.Admitted {
@@ -188,7 +189,7 @@ func TestOnALateNodeOnlyFloodsAreRefused(t *testing.T) {
 		}
 		// A key that was served nothing would be kept hot by its clients' retries.
 		if got := served[flooding]; late == 0 && got != 10_000 || late > 0 && (got > 2*heat.Flood+100 || got < 20) {
-			t.Errorf("at a lateness of %v the flood was served %d", late, got)
+			t.Errorf("at a level of %.1f the flood was served %d", 1-late, got)
 		}
 	}
 }

@@ -109,6 +109,7 @@ func (n *lender) tick() {
 
 func (n *lender) MintUntil(_, _ uint64) time.Duration { return budget.Never }
 func (n *lender) Lateness() time.Duration             { return 0 }
+func (n *lender) NodeLevel() float64                  { return 1 }
 func (n *lender) Split(_, _ uint64, _ split.Plan)     {}
 
 func (n *lender) Send(address string, table uint64, m *wire.AdmissionMessage) {

@@ -33,6 +33,7 @@ type process struct {
 	hintsTold   uint64        // the cursor of the clients that come directly
 	echoed      time.Duration // the latest stamp that a router has
 	congestion  intake.Congestion
+	ambient     intake.Ambient
 	lines       map[string]*line
 	streams     []*stream
 	short, long runners
@@ -143,6 +144,7 @@ func (p *process) tick() {
 	p.tracker.ShardsWaited(p.now(), wait)
 	p.tracker.RouterEchoed(p.echoed)
 	p.after(p.until(p.tracker.Tick(p.now())), p.tick)
+	p.ambient.Observe(p.now(), p.tracker.Lateness(), &p.losses)
 	if late := p.tracker.Lateness(); late != wasLate {
 		p.w.log("%s is late by %v", p.self.Address, late)
 	}

@@ -177,6 +177,7 @@ type stream struct {
 	// The node's end:
 	replies sender[*wire.Reply]
 	echo    intake.Echo
+	witness intake.Witness
 	ranks   heat.Allowance
 	cursor  uint64 // in its hints
 }
@@ -286,7 +287,7 @@ func (s *stream) takeRequests(batch *wire.RequestBatch) {
 	p := s.process
 	s.echo.Hear(p.now(), batch)
 	s.ranks.Earn(p.now(), batch)
-	p.losses.Hear(p.now(), batch)
+	p.losses.Hear(p.now(), &s.witness, batch)
 	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
 	if batch.Ping && !p.tracker.Stuck() {
 		s.replies.Wake()
@@ -305,6 +306,7 @@ func (s *stream) takeRequests(batch *wire.RequestBatch) {
 
 func (s *stream) reply(reply *wire.Reply, flow queue.Flow) {
 	reply.OwnNs += 2 * int64(s.process.lastSync)
+	s.process.ambient.Count(reply, flow)
 	if dropped := s.replies.Put(flow, reply, intake.ReplySize(reply)); len(dropped) > 0 {
 		s.replies.closed = true
 		s.reset()

@@ -9,12 +9,28 @@ import (
 
 func TestOneRoutersLossIsToldToAllForAMoment(t *testing.T) {
 	var l Losses
-	l.Hear(time.Second, &wire.RequestBatch{Losing: true})
-	l.Hear(time.Second, &wire.RequestBatch{})
+	l.Hear(time.Second, new(Witness), &wire.RequestBatch{Losing: true})
+	l.Hear(time.Second, new(Witness), &wire.RequestBatch{})
 	for after, want := range map[time.Duration]bool{lossNews / 2: true, lossNews: false} {
 		batch := &wire.ReplyBatch{StampNs: int64(time.Second + after)}
 		if l.Tell(batch); batch.Losing != want {
 			t.Errorf("after %v: %v", after, batch.Losing)
+		}
+	}
+}
+
+func TestAmongHundredsOfRoutersOnlyALossThatManyShareIsTold(t *testing.T) {
+	for losing, want := range map[int]bool{1: false, 20: false, 30: true} {
+		var l Losses
+		routers, now := make([]Witness, 200), time.Second
+		for ; now < 3*time.Second; now += 80 * time.Millisecond {
+			for i := range routers {
+				l.Hear(now, &routers[i], &wire.RequestBatch{Losing: i >= len(routers)-losing})
+			}
+		}
+		batch := &wire.ReplyBatch{StampNs: int64(now)}
+		if l.Tell(batch); batch.Losing != want {
+			t.Errorf("with %d routers losing packets: %v", losing, batch.Losing)
 		}
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/node/feed"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -21,6 +23,11 @@ func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
 }
 
 func (k gatekeeper) Lateness() time.Duration { return k.s.host.cfg.Env.Lateness() }
+
+// NodeLevel reaches the lowest of hot keys' watermarks just as pacing begins, so nobody is paced for a flood that could have been refused.
+func (k gatekeeper) NodeLevel() float64 {
+	return 1 - (1-heat.HotWatermark)*float64(k.s.host.cfg.Env.ExcessLateness())/float64(liveness.PaceFrom)
+}
 
 func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage) {
 	k.s.host.Send(address, &wire.PeerMessage{Table: table, Kind: &wire.PeerMessage_Admission{Admission: m}})

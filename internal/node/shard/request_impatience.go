@@ -26,7 +26,7 @@ type impatience struct {
 	due time.Duration // of the next review, or zero while no impatient call waits for them
 }
 
-// onTime reports whether the node's network is. If not, silence shows nothing, and admission refuses flooding keys anyway.
+// onTime reports whether the node's network is. If not, silence shows nothing.
 func (i *impatience) onTime() bool { return i.l.s.host.cfg.Env.Lateness() == 0 }
 
 // refuses ends an impatient call that is about to wait for silent followers, and reports whether it did.

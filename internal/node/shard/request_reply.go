@@ -105,10 +105,10 @@ func (s *server) tell(c *call, r *wire.Reply, used uint32) {
 
 // ownUntil returns until when a call that ends now has waited only for reasons of its own, by which routers don't judge the node.
 //
-// On a late network, a wait for followers shows that the node has too much to do. On one that is on time it shows
-// only that this partition lacked a majority, and routers would make the node's other partitions pay for it.
+// On a late network, a wait for followers shows that the node has too much to do. On one that is no later than usual it shows
+// only that this partition's followers are slow or missing, and routers would make the node's other partitions pay for it.
 func (s *server) ownUntil(c *call) time.Duration {
-	if c.replicating == 0 || s.host.cfg.Env.Lateness() == 0 {
+	if c.replicating == 0 || s.host.cfg.Env.ExcessLateness() == 0 {
 		return s.now
 	}
 	return c.replicating

@@ -208,6 +208,8 @@ func (a *actor) Lease(address string) (uint64, time.Duration) {
 
 func (a *actor) Lateness() time.Duration { return 0 }
 
+func (a *actor) ExcessLateness() time.Duration { return 0 }
+
 func (a *actor) LatenessTo(address string) time.Duration { return a.st.actors[address].lateness }
 
 func (a *actor) WallClock(address string) int64 {
