@@ -23,12 +23,14 @@ p.add_argument("--share", type=float, default=1, help="of production's tables an
 p.add_argument("--load", type=float, default=1, help="of that share's requests")
 p.add_argument("--faults", action="store_true", help="lose a machine, restart the routers and lose a zone")
 p.add_argument("--introduce", action="store_true", help="read from every table first, in place of restarting all routers at once")
+p.add_argument("--ignore-readyz", action="store_true", help="keep each generator on its router, though that stands aside")
 a = p.parse_args()
 
 WARM_UP, CALM, SURGE = 24, 15, 15
 FAULTS = {"machine": 15, "routers": 25, "zone": 55} if a.faults else {}  # seconds into the surge
 LENGTH = 75 if a.faults else SURGE
 PORT = 7900
+GAUGES = "ready|node_slow|node_(?:tolerated_)?lateness_seconds|router_(?:lateness_seconds|lag_seconds|lossy_links_ratio|queued_requests|answers_waiting)"
 
 host = lambda machine: socket.gethostbyname(a.hosts % machine)
 machines = 3 + a.storage + a.front
@@ -43,7 +45,7 @@ kept = os.path.join(work, "kept")
 os.makedirs(kept)
 key = json.load(open(os.path.join(a.secrets, "cluster.json")))
 env = dict(os.environ, HEATSINK_ACCESS_KEY=key["access_key"], HEATSINK_SECRET_KEY=key["secret_key"], RIG_SECRETS=a.secrets, RIG_CONTROL=control)
-seen = {"machine": a.machine, "role": role, "cores": os.cpu_count(), "steps": {}, "took": {}, "seconds": [], "round_trips": []}
+seen = {"machine": a.machine, "role": role, "cores": os.cpu_count(), "steps": {}, "took": {}, "seconds": [], "round_trips": [], "gauges": []}
 
 
 def beside(f, *args):
@@ -164,6 +166,12 @@ class Member:
     def keep(self, what, path):
         open(os.path.join(kept, f"{self.name}.{what}"), "wb").write(get(self.metrics, path, 15) or b"")
 
+    def watch(self, since, until):
+        for when in range(since + 2, until, 5):
+            time.sleep(max(0, when + random.random() - time.time()))
+            text = (get(self.metrics, "/metrics") or b"").decode()
+            seen["gauges"].append((when, self.name, {name: round(float(value), 3) for name, value in re.findall(rf"^heatsink_({GAUGES}) (\S+)$", text, re.M)}))
+
     def restart(self):
         began = time.time()
         self.stop(signal.SIGTERM)
@@ -191,7 +199,8 @@ def bench(i, step, *flags, **more):
     size = {"tables": 30000 * a.share, "total-partitions": 100000 * a.share, "rate": 1400000 * a.share * a.load, "budget": 160000 * a.share * a.load}
     with open(os.path.join(work, f"bench-{i}.log"), "a") as log:
         subprocess.run([a.bench, "bench", "fleet", *(f"--{k}={round(v)}" for k, v in size.items()), "--ceiling=10000", "--endpoints", routers[n],
-                        "--spares", ",".join(spares), f"--machines={len(routers)}", f"--machine={n}", *flags], stdout=log, stderr=log, env=dict(env, GOMAXPROCS="2", **more))
+                        "--spares", ",".join(spares), *["--readyz", f"{private}:{members[i].metrics}"] * (step == "play" and not a.ignore_readyz),
+                        f"--machines={len(routers)}", f"--machine={n}", *flags], stdout=log, stderr=log, env=dict(env, GOMAXPROCS="2", **more))
     took(step)
 
 
@@ -230,6 +239,8 @@ try:
     start = int(together("play")) + 10
     surge = start + WARM_UP + CALM
     seen["periods"] = {"calm": start + WARM_UP, "surge": surge, **{name: surge + s for name, s in FAULTS.items()}, "end": surge + LENGTH}
+    for m in members if role != "control" else []:
+        beside(m.watch, start + WARM_UP, surge + LENGTH)
     if role == "control" or rank % 12 == 0:
         for name, when in seen["periods"].items():
             at(when - 1, members[0].keep, name + ".metrics", "/metrics")

@@ -53,6 +53,15 @@ for role in ("front", "storage", "control"):
     table(f"Cores and rates of a {role} machine: the mean, and the calm's spread", ["", *periods, "calm: least", "90%", "most"],
           [[k, *(statistics.mean(u[k] for u in us) for us in uses.values()), *quantiles([u[k] for u in uses["calm"]], 0, 0.9, 1)] for k in kinds])
 
+for role in ("front", "storage"):
+    readings = collections.defaultdict(list)
+    for when, _, gauges in (reading for m in machines if m["role"] == role for reading in m.get("gauges", [])):
+        for period in (name for name, (since, until) in periods.items() if since <= when < until):
+            for name, value in gauges.items():
+                readings[name, period].append(value * (1000 if name.endswith("_seconds") else 1))
+    table(f"Gauges of every process on a {role} machine, read every 5 s; times in ms", ["gauge", "period", "mean", "10%", "half", "90%", "99%"],
+          [[*key, float(statistics.mean(values)), *quantiles(values, 0.1, 0.5, 0.9, 0.99)] for key, values in sorted(readings.items(), key=lambda item: item[0][0])])
+
 records = sorted(glob.glob(f"{folder}/*/*.rec"))
 text, _ = merged(*records)
 print(f"\n{len(records)} records\n\n{text}")

@@ -61,6 +61,7 @@ type ClusterFlags struct {
 	Cluster   string   `group:"A running cluster" help:"Use the cluster that this cluster.json describes." type:"existingfile" placeholder:"FILE" xor:"target" env:"-"`
 	Endpoints []string `group:"A running cluster" help:"Use these routers. Give their --ceiling too." placeholder:"HOST:PORT" xor:"target" env:"-"`
 	Spares    []string `group:"A running cluster" help:"Act as a load balancer: send what a router fails to take to another, and to these if none of --endpoints is left." placeholder:"HOST:PORT" env:"-"`
+	Readyz    []string `group:"A running cluster" help:"With --spares: the --metrics addresses of --endpoints and then of --spares, or of the first few. A router whose /readyz fails is passed over." placeholder:"HOST:PORT" env:"-"`
 	AccessKey string   `group:"A running cluster" help:"ID of an access key that may create tables there." placeholder:"ID"`
 	SecretKey string   `group:"A running cluster" help:"Its secret." placeholder:"SECRET"`
 
@@ -93,7 +94,10 @@ func startHeatsink(ctx context.Context, site Site) (*System, error) {
 		if site.AccessKey == "" || site.SecretKey == "" {
 			return nil, errors.New("--endpoints needs --access-key and --secret-key")
 		}
-		system := attach(load.Target{Endpoints: site.Endpoints, Spares: site.Spares, AccessKey: site.AccessKey, SecretKey: site.SecretKey}, site.Ceiling)
+		if len(site.Readyz) > 0 && (len(site.Spares) == 0 || len(site.Readyz) > len(site.Endpoints)+len(site.Spares)) {
+			return nil, errors.New("--readyz needs --spares, and at most one address for each router")
+		}
+		system := attach(load.Target{Endpoints: site.Endpoints, Spares: site.Spares, Readyz: site.Readyz, AccessKey: site.AccessKey, SecretKey: site.SecretKey}, site.Ceiling)
 		system.Description = fmt.Sprintf("Heatsink through %d routers, ceiling taken to be %d", len(site.Endpoints), site.Ceiling)
 		return system, nil
 	}

@@ -4,7 +4,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"heatsink/internal/cli/client"
 )
@@ -42,5 +44,31 @@ func TestASpareTakesOnlyWhatARouterFailedToTake(t *testing.T) {
 		store.Close()
 		router.Close()
 		spare.Close()
+	}
+}
+
+func TestARouterThatIsNotReadyIsPassedOver(t *testing.T) {
+	t.Parallel()
+	var unready atomic.Bool
+	metrics := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if unready.Load() || r.URL.Path != "/readyz" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer metrics.Close()
+	router, spare := httptest.NewServer(busy("No room.")), httptest.NewServer(http.HandlerFunc(serves))
+	defer router.Close()
+	defer spare.Close()
+	store, _ := Dynamo(Target{Endpoints: []string{router.URL}, Spares: []string{spare.URL}, Readyz: []string{metrics.Listener.Addr().String()}})
+	defer store.Close()
+	for _, want := range []client.Outcome{client.Done, client.Busy} {
+		unready.Store(want == client.Done)
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+			if answer, _ := store.Caller()(&Request{Kind: Write, Table: "t", Key: []byte("k"), ID: []byte("1")}); answer.Outcome == want {
+				break
+			} else if time.Now().After(deadline) {
+				t.Fatalf("writes end as %v, not %v", answer.Outcome, want)
+			}
+		}
 	}
 }

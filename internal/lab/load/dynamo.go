@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"heatsink/internal/cli/client"
@@ -28,7 +27,7 @@ func Dynamo(t Target) (Store, error) {
 	routers := slices.Concat(t.Endpoints, t.Spares)
 	d := dynamoStore{Client: client.New(routers, t.AccessKey, t.SecretKey)}
 	if len(t.Spares) > 0 {
-		d.balancer = &balancer{preferred: len(t.Endpoints), downUntil: make([]atomic.Int64, len(routers))}
+		d.balancer = newBalancer(t)
 	}
 	return d, nil
 }
@@ -36,6 +35,13 @@ func Dynamo(t Target) (Store, error) {
 type dynamoStore struct {
 	*client.Client
 	balancer *balancer // if there are spares
+}
+
+func (d dynamoStore) Close() {
+	if d.balancer != nil {
+		d.balancer.stop()
+	}
+	d.Client.Close()
 }
 
 func (d dynamoStore) send(r client.Request, got *client.Answer) {

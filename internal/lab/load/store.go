@@ -10,6 +10,8 @@ import (
 type Target struct {
 	// If there are Spares, a request that a router fails to take goes to another, and to a spare once no endpoint is left.
 	Spares []string
+	// Readyz are the --metrics addresses of the Endpoints and then the Spares, or of the first few. One that isn't ready is passed over too.
+	Readyz []string
 
 	Endpoints            []string
 	AccessKey, SecretKey string
