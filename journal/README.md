@@ -38,6 +38,8 @@ wrong answers don't suffer from that. Latencies do.
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
 - [overload-rules](overload-rules.md): every threshold of the pace, the window and slow nodes
 - [thin-streams](thin-streams.md): lines that were bounded in calls held seconds of work among 200 routers
+- [starved-routers](starved-routers.md): a router's own lag is no node's queue and no lost packet, and one that is far behind stands aside
+- [ambient-lateness](ambient-lateness.md): hot keys are refused only for lateness that refusing them can relieve
 - [routers-lock](routers-lock.md): sorted runs in the fair queue, events left to the lock's holder, and a ration of ranks
 - [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it

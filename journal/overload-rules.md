@@ -12,14 +12,14 @@ In calm it is zero, and nothing on this page has any effect. As it grows, these 
 | lateness | what happens |
 |---|---|
 | any | Every wait for an answer is longer by eight times its recent peak, up to 5 s. Nobody is given up for being as late as everybody else. While a quarter of the links are silent, one late round trip on the others is enough for that. |
-| up to 10 ms | The node's [level](admission-rules.md#other-limits) falls, and keys that come over 25 times a second are refused as `hot-key`, whatever their budgets allow. Routers then shed them. Followers that are catching up are slowed. |
+| up to 10 ms beyond the [ambient](ambient-lateness.md) | The node's [level](admission-rules.md#other-limits) falls, and keys that come over 25 times a second are refused as `hot-key`, whatever their budgets allow. Routers then shed them. Followers that are catching up are slowed. |
 | from 10 ms | Both ends of a link leave a gap between batches, the **pace**: the lateness less 10 ms, up to 125 ms. A stream carries as much as before, in fewer packets. Snapshots slow down, and a node takes part in one move at a time. |
 | from 30 ms | Control gives the node's busiest leaders to nodes that have since reported that they are on time, or are less late and lead under half as much. A node that is far later than its peers, though it works no harder, is [slow](#a-slow-node). |
 | from 150 ms | A router has leaders moved off a link that alone is that late. |
 
 A link is **strained** for 5 s after it was paced, or after one round trip or ping on it was 50 ms late. Bursts can overflow a link that is empty between them, and so shows no lateness.
-It **overflows** if a round trip on any of the process's links has also taken 200 ms longer in that time, as one does that loses a packet.
-A router tells the node when that happens, and the node tells its other routers, so that all back off together.
+It **overflows** if a round trip on it, or on an eighth of the process's links, has also taken 200 ms longer in that time, as one does that loses a packet. The router's [own lag](starved-routers.md) is left out.
+A router tells the node when that happens, and once an eighth of them have, the node tells the others, so that all back off together.
 
 The pace rises at once and eases over seconds, since easing it quickly would fill the network again before that could be seen.
 All the timers are in [one file](../internal/rpc/liveness/timers.go), which doesn't compile if they break their relations.
@@ -45,7 +45,7 @@ During an upgrade, peers that run an earlier release don't say how much work the
 ## The window
 
 What pacing can't carry is refused at the router ([`window.go`](../internal/router/routing/window.go)). A router may have as many requests under way on a node as that node answers in 175 ms,
-apart from the path and the pace. It needn't know whether packets, bytes or processors are short. While answers take under 25 ms there is no window.
+apart from the path, the pace and twice the router's own lag. It needn't know whether packets, bytes or processors are short. While answers take under 25 ms there is no window.
 A delay that holds steady, or that only one link has, counts as path. Requests that are still unanswered count too, if the link is paced, its last round trip was late, or the node has said nothing for 25 ms.
 While the link overflows, the 175 ms are 100. While requests wait, the window at most quadruples in a round trip: it doubles on a strained link, and grows by half on one that overflows.
 
