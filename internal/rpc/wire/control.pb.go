@@ -5359,10 +5359,10 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18F \x01(\tR\x04node\x12\x10\n" +
 	"\x03via\x18G \x01(\tR\x03via\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xb0\x14\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xb3\x14\n" +
 	"\aControl\x12=\n" +
-	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
-	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x129\n" +
+	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12G\n" +
+	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x1c.heatsink.v1.MemberReportAck\x129\n" +
 	"\fConfirmSpare\x12\x15.heatsink.v1.Identity\x1a\x12.heatsink.v1.Empty\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
 	"\vUpdateTable\x12\x18.heatsink.v1.TableUpdate\x1a\x12.heatsink.v1.Table\x129\n" +
@@ -5512,7 +5512,7 @@ var file_control_proto_goTypes = []any{
 	(*HistoryRequest)(nil),       // 88: heatsink.v1.HistoryRequest
 	(*UpgradeRequest)(nil),       // 89: heatsink.v1.UpgradeRequest
 	(*NodeReportAck)(nil),        // 90: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),         // 91: heatsink.v1.ClusterLevel
+	(*MemberReportAck)(nil),      // 91: heatsink.v1.MemberReportAck
 	(*TransferList)(nil),         // 92: heatsink.v1.TransferList
 	(*BackupSet)(nil),            // 93: heatsink.v1.BackupSet
 	(*BackupSetPage)(nil),        // 94: heatsink.v1.BackupSetPage
@@ -5643,7 +5643,7 @@ var file_control_proto_depIdxs = []int32{
 	55,  // 119: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
 	56,  // 120: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
 	90,  // 121: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	91,  // 122: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	91,  // 122: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
 	84,  // 123: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
 	7,   // 124: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
 	7,   // 125: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table

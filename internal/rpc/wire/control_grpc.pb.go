@@ -79,7 +79,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type ControlClient interface {
 	Report(ctx context.Context, in *NodeReport, opts ...grpc.CallOption) (*NodeReportAck, error)
-	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*ClusterLevel, error)
+	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*MemberReportAck, error)
 	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
 	ConfirmSpare(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
@@ -155,9 +155,9 @@ func (c *controlClient) Report(ctx context.Context, in *NodeReport, opts ...grpc
 	return out, nil
 }
 
-func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*ClusterLevel, error) {
+func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*MemberReportAck, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ClusterLevel)
+	out := new(MemberReportAck)
 	err := c.cc.Invoke(ctx, Control_ReportMember_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -540,7 +540,7 @@ func (c *controlClient) RejectSplit(ctx context.Context, in *SplitCall, opts ...
 // for forward compatibility.
 type ControlServer interface {
 	Report(context.Context, *NodeReport) (*NodeReportAck, error)
-	ReportMember(context.Context, *MemberReport) (*ClusterLevel, error)
+	ReportMember(context.Context, *MemberReport) (*MemberReportAck, error)
 	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
 	ConfirmSpare(context.Context, *Identity) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
@@ -609,7 +609,7 @@ type UnimplementedControlServer struct{}
 func (UnimplementedControlServer) Report(context.Context, *NodeReport) (*NodeReportAck, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
 }
-func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*ClusterLevel, error) {
+func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*MemberReportAck, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportMember not implemented")
 }
 func (UnimplementedControlServer) ConfirmSpare(context.Context, *Identity) (*Empty, error) {
