@@ -45,11 +45,9 @@ Without IDs, [the rule for such tables](restored-tables.md) would refuse writes 
 |---|---|
 | Count the 25 minutes from the restored second, and not from the restore | A bad deploy is noticed within minutes |
 | Take the records from the live table | It may be gone, and it would answer "done" for writes that the restore has undone |
-| File a row for every result | A write that changed nothing has no effect to repeat. Its retry is a new write, like that of one after the second. Failed conditions on a hot item would fill the history |
+| File rows only for changes | We began so, thinking that a write which changed nothing has no effect to repeat. But [a late copy of it can have one](bugs/d780-a-late-copy-succeeds-after-a-restore.md) |
 
-A transaction has a record at each item, and one is enough to replay it. So it doesn't matter that an item which it only checked has no row. The test of the runbook tries that in one partition and in two tables.
-
-One record is not carried: a partition records a retry again if that is signed over 10 minutes after its first attempt. A captured copy of such a retry is barred by the name's earlier writes, unless the cluster was lost and the client's clock was fast. That is the limit K32 in another place, and is only reasoned.
+So every result has a row. That also carries the record which a partition makes again for a retry that is signed over 10 minutes after its first attempt.
 
 ## A wrong guess about clocks
 
