@@ -17,4 +17,5 @@ func TestRestoresToATimeHoldForAnOutsideChecker(t *testing.T) {
 	play(t, "recovery/restores_from_spoiled_stores.py")
 	play(t, "recovery/restores_of_a_large_backlog.py")
 	play(t, "recovery/histories_that_part.py")
+	play(t, "recovery/exports_through_faults.py")
 }

@@ -69,7 +69,8 @@ func (a *archivist) step() {
 			w.after(w.between(0, pick(w, 5*ms, 300*ms)), a.step)
 		}
 	}
-	cut, t := a.takeCut(), a.tables[a.copied]
+	cut := a.takeCut()
+	t := a.tables[a.copied]
 	c.flush()
 	leaders := w.clients.claimants(t, a.next)
 	if cut == nil || len(leaders) == 0 {
@@ -107,6 +108,11 @@ func (a *archivist) takeCut() *wire.Cut {
 		if len(a.tables) > 1 {
 			a.set = &wire.BackupSet{Id: fmt.Sprint(a.id)}
 			must(c.BackupSets.Begin(c.now(), a.set))
+			order := c.BackupSets.Tables()
+			place := func(t *table) int {
+				return slices.IndexFunc(order, func(m *wire.BackupSetMember) bool { return m.Table == t.name })
+			}
+			a.tables = slices.SortedFunc(slices.Values(a.tables), func(one, other *table) int { return place(one) - place(other) })
 		}
 	}
 	if a.job == nil {
