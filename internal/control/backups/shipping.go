@@ -145,15 +145,15 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 		return false, nil
 	case s.store == nil:
 		return false, errors.New(noStore)
-	case last == nil:
-		err := s.open(ctx, line, own, asked)
-		return err == nil, err
-	case len(asked)+len(ended) == 0 && (!all || len(last.Tables) == 0 && !s.edits.any()):
+	case last != nil && len(asked)+len(ended) == 0 && (!all || len(last.Tables) == 0 && !s.edits.any()):
 		return false, nil
 	}
-	if err := s.store.CheckManifest(ctx, last.Line, last.Round); errors.Is(err, fs.ErrNotExist) {
-		s.manifest.Store(nil)
-		return false, errors.New("the last manifest has gone from the store")
+	if last != nil {
+		err = s.store.CheckManifest(ctx, last.Line, last.Round)
+	}
+	if last == nil || errors.Is(err, fs.ErrNotExist) { // the store has been emptied, or isn't mounted
+		err = s.open(ctx, line, own, asked)
+		return err == nil, err
 	} else if err != nil {
 		return false, err
 	}

@@ -31,6 +31,7 @@ type Commands struct {
 	Neighbour    Neighbour    `kong:"cmd,help='Let one table misbehave, and see what it costs the others.',set='pin=roles',set='nodes=3',set='warmup=3s',set='calm=4s',set='surge=6s'"`
 	Shared       Shared       `kong:"cmd,help='Read one key far beyond its ceiling, on a table that shares reads.',set='pin=roles',set='routers=4',set='warmup=3s',set='calm=6s'"`
 	Index        Index        `kong:"cmd,help='See how far a global index is behind, and what its hot keys and its backfill cost others.',set='pin=roles'"`
+	Recovery     Recovery     `kong:"cmd,help='See what point-in-time recovery costs others, and how soon it catches up after an outage of the store.',set='pin=roles'"`
 	Streams      Streams      `kong:"cmd,help='See how soon and how fast a stream can be read, and what greedy consumers cost others.',set='pin=roles'"`
 	Crowd        Crowd        `kong:"cmd,help='Let a crowd write and query one key, on a table that combines writes and shares reads.',set='pin=roles',set='routers=4',set='warmup=3s',set='calm=6s',set='surge=6s'"`
 	Transactions Transactions `kong:"cmd,help='Move gold in transactions: between two items, and from a crowd into one.',set='pin=roles',set='routers=4',set='warmup=3s',set='calm=6s'"`
@@ -57,7 +58,7 @@ type benchmark interface {
 
 func (c *Commands) byName(name string) benchmark {
 	return map[string]benchmark{
-		"tournament": &c.Tournament, "neighbour": &c.Neighbour, "shared": &c.Shared, "crowd": &c.Crowd, "season": &c.Season, "index": &c.Index, "streams": &c.Streams, "transactions": &c.Transactions,
+		"tournament": &c.Tournament, "neighbour": &c.Neighbour, "shared": &c.Shared, "crowd": &c.Crowd, "season": &c.Season, "index": &c.Index, "streams": &c.Streams, "recovery": &c.Recovery, "transactions": &c.Transactions,
 		"budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "disk": &c.Disk, "scale": &c.Scale, "fleet": &c.Fleet, "overload": &c.Overload,
 	}[name]
 }

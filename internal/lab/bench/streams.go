@@ -157,36 +157,40 @@ func (b *Streams) judge(r *report.Report, all []*trial) {
 	}
 }
 
-// judgeConsumers takes trials in pairs. It compares the same stretch of each, as if the second had followed the first in one run.
 func (b *Streams) judgeConsumers(r *report.Report, trials []*trial) {
 	b.describe(r, trials[:len(trials)/2])
 	r.Table("Each opening (rates are a second)", "shards", "polls", "records", "refused polls", "routers' cores", "nodes' cores")
+	for _, t := range trials {
+		r.Row(t.Name, t.Facts[shardsFact], t.Facts[pollsFact], t.Facts[recordsFact], t.Facts[limitedFact], t.cores("router"), t.cores("node"))
+	}
+	b.judgePairs(r, trials, "", "a stream")
+}
+
+// judgePairs takes trials without and with a feature, in turn. It compares the same stretch of each, as if the second had followed the first in one run.
+func (o *Opening) judgePairs(r *report.Report, trials []*trial, figures, feature string) {
 	var pairs []*outcome
 	for two := range slices.Chunk(trials, 2) {
-		without, with := b.sort(two[0]), b.sort(two[1])
-		for _, t := range two {
-			r.Row(t.Name, t.Facts[shardsFact], t.Facts[pollsFact], t.Facts[recordsFact], t.Facts[limitedFact], t.cores("router"), t.cores("node"))
-		}
-		pairs = append(pairs, &outcome{trial: with.trial, bystanders: pool(without.bystanders, with.bystanders.later(b.end())), quiet: pool(without.quiet, with.quiet.later(b.end()))})
+		without, with := o.sort(two[0]), o.sort(two[1])
+		pairs = append(pairs, &outcome{trial: with.trial, bystanders: pool(without.bystanders, with.bystanders.later(o.end())), quiet: pool(without.quiet, with.quiet.later(o.end()))})
 	}
 	var compared []comparison
 	for _, phase := range []struct {
 		name string
 		window
-	}{{"calm", b.calm()}, {"surge", b.surge()}} {
+	}{{"calm", o.calm()}, {"surge", o.surge()}} {
 		group := func(whose string, of func(*outcome) samples) (reads, writes, both comparison) {
 			return compareKinds(whose+" "+phase.name, func(name string, pick func(samples) samples) comparison {
-				return compare(name, pairs, func(o *outcome) (samples, window, window) {
-					return pick(of(o)), phase.window, window{phase.From + b.end(), phase.To + b.end()}
+				return compare(name, pairs, func(pair *outcome) (samples, window, window) {
+					return pick(of(pair)), phase.window, window{phase.From + o.end(), phase.To + o.end()}
 				})
 			})
 		}
 		reads, writes, both := group("bystanders'", func(o *outcome) samples { return o.bystanders })
 		quietReads, quietWrites, _ := group("the quiet table's", func(o *outcome) samples { return o.quiet })
 		compared = append(compared, reads, writes, quietReads, quietWrites)
-		r.Figure(phase.name+"_refused", checkServed(r, "No bystander is refused in the "+phase.name, both.disturbed))
-		r.Judge(both.whole.atMost(slowdownLimit), "Their p99 in the "+phase.name+" is at most 1.1 times that without a stream", "%v", both.whole)
-		r.Figure(phase.name+"_ratio", both.whole.ratio)
+		r.Figure(figures+phase.name+"_refused", checkServed(r, "No bystander is refused in the "+phase.name, both.disturbed))
+		r.Judge(both.whole.atMost(slowdownLimit), "Their p99 in the "+phase.name+" is at most 1.1 times that without "+feature, "%v", both.whole)
+		r.Figure(figures+phase.name+"_ratio", both.whole.ratio)
 	}
 	comparisonTable(r, "Keys that aren't hot", "without", "with", compared...)
 	stageTable(r, "without", "with", compared[4:6]...)
