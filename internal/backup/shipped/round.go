@@ -123,10 +123,13 @@ func (r *Round) Include(id uint64, partitions []Partition) {
 	p := &progress{ShippedTable: t, planned: partitions, command: &wire.ShipCommand{Line: r.next.Line, Round: r.next.Round, Window: r.next.Round}}
 	p.left.Set(keyspace.All, struct{}{})
 	if w := OpenWindow(t); w != nil {
-		p.command.Window, p.command.ShippedUs = w.Began, math.MaxUint64
+		p.command.Window, p.command.WholeRound = w.Began, t.Cursors[0].Round
 	}
 	for _, c := range t.Cursors {
-		if p.command.ShippedUs = min(p.command.ShippedUs, c.ThroughUs); !slices.Contains(p.command.Lines, c.Line) {
+		if c.Round != p.command.WholeRound {
+			p.command.WholeRound = 0
+		}
+		if !slices.Contains(p.command.Lines, c.Line) {
 			p.command.Lines = append(p.command.Lines, c.Line)
 		}
 	}
@@ -245,7 +248,7 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 	}
 	p.Cursors, p.Behind = nil, p.cutShort
 	for hashes, c := range cursors.Overlapping(keyspace.All) {
-		p.Cursors = wire.AppendCursor(p.Cursors, hashes, c.ThroughUs, c.Line)
+		p.Cursors = wire.AppendCursor(p.Cursors, c.At(hashes, c.ThroughUs))
 	}
 	for _, section := range link.Sections {
 		p.UnbasedBytes += uint64(section.Bytes + sectionOverhead)

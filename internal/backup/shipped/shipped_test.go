@@ -90,7 +90,7 @@ func (c *cluster) round(seconds int64) {
 		r.Describe(&wire.Table{Id: id, RecoveryDays: new(t.days)})
 		r.Include(id, []shipped.Partition{{Hashes: keyspace.All, Generation: 1}})
 		order := r.Orders(id, keyspace.All)[0]
-		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: us, Cursors: wire.AppendCursor(nil, keyspace.All, us, c.last.Line)}
+		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: us, Cursors: []*wire.ShippingCursor{{Last: order.Last, ThroughUs: us, Line: c.last.Line, Round: number}}}
 		if !t.idle || t.writes == nil {
 			t.writes = append(t.writes, c.second-int64(c.last.Line)) // so that copies differ
 			at := uint64(t.writes[len(t.writes)-1]) * 1e6
@@ -205,7 +205,7 @@ func TestAClusterAndItsCopyLeaveEachOthersFiles(t *testing.T) {
 				for _, c := range both {
 					c.wantRestorable(t)
 				}
-				if n := running.objects(fmt.Sprintf("history/%016x", running.last.Line)); n > 150 {
+				if n := running.objects(fmt.Sprintf("history/%016x", running.last.Line)); n > 200 { // of 500 that it has written, and 100 that it shares
 					t.Errorf("the one that runs has %d files", n)
 				}
 			})
@@ -332,7 +332,7 @@ func BenchmarkARoundOfProduction(b *testing.B) {
 			r.Include(id, planned)
 			for _, p := range planned {
 				order, us := r.Orders(id, p.Hashes)[0], 18e14+last.Round*6e7+random.Uint64N(1e6)
-				s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: us, Cursors: wire.AppendCursor(nil, p.Hashes, us, 1)}
+				s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: us, Cursors: []*wire.ShippingCursor{{First: order.First, Last: order.Last, ThroughUs: us, Line: 1, Round: last.Round + 1}}}
 				if id%3 == 0 {
 					s.Sections = []*wire.ShippedSection{{Part: &wire.StoredPart{File: string(noise()), Size: 1e6, Sha256: noise()}, First: random.Uint64(), Last: random.Uint64()}}
 				}

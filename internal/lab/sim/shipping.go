@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"heatsink/internal/backup/archive"
@@ -272,13 +271,6 @@ func (s *shipper) prune() {
 	}
 	_ = s.store.DeleteManifests(s.ctx, s.last.Line) // likewise
 	s.aged = s.last
-}
-
-// waitsForClocks reports whether a table's rows stay because some of its partitions' clocks are hours ahead of the others'. It accepts nil.
-func (s *shipper) waitsForClocks(table uint64) bool {
-	return s != nil && slices.ContainsFunc(shipped.Find(s.last, table).GetCursors(), func(c *wire.ShippingCursor) bool {
-		return c.ThroughUs > uint64(s.w.wallMs()+shortRetention.Milliseconds())*1000
-	})
 }
 
 // checkEnding waits until the store has each table as its replicas do, and then judges all restores. It accepts nil.

@@ -130,7 +130,7 @@ func (h *historyWatch) checkEnding() bool {
 	return h.w.await(Recovers, func() (why string) {
 		for _, m := range h.w.machines {
 			m.disk.Scan(store.Under(store.History.Key()), false, func(key, value []byte) bool {
-				if table, _, at := h.parse(key); len(value) > 0 && !h.w.shipper.waitsForClocks(table) {
+				if _, _, at := h.parse(key); len(value) > 0 {
 					why = fmt.Sprintf("%s still has the row at %v", m.address, at)
 				}
 				return why == ""

@@ -18,7 +18,7 @@ import (
 //   - A mark shows that this very partition, or one that it comes from, has been shipped as far as the cursor. A copy of the cluster
 //     has none for what the original shipped since, and nor has a cluster that has gone back to old disks.
 //   - Whatever changes an item without a row, or loses rows, drops the marks.
-//   - No row after the cursor has been trimmed.
+//   - A cursor that is older than one by which it has trimmed doesn't fit. That goes by rounds, since partitions' clocks may be far apart.
 
 // maxUnshippedMs is how long rows wait to be shipped.
 const maxUnshippedMs = 24 * 60 * 60 * 1000
@@ -52,7 +52,7 @@ func markOf(s *wire.ShippingState, line uint64) *wire.ShippingState_Mark {
 func fits(st *wire.PartitionState, cmd *wire.ShipCommand) bool {
 	s := st.History.GetShipping()
 	return len(s.GetMarks()) > 0 && s.Window == cmd.Window && !slices.ContainsFunc(cmd.Cursors, func(c *wire.ShippingCursor) bool {
-		return c.Range().Overlaps(st.Desc.Range()) && (c.ThroughUs > markOf(s, c.Line).GetClockUs() || c.ThroughUs < s.ReleasedUs)
+		return c.Range().Overlaps(st.Desc.Range()) && (c.ThroughUs > markOf(s, c.Line).GetClockUs() || c.Round < s.WholeRound)
 	})
 }
 
@@ -67,7 +67,7 @@ func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
 	case cmd.Generation != st.Desc.Generation || s == nil && begins || IsLate(st, cmd):
 		return false
 	case begins:
-		s.Window, s.Marks, s.ReleasedUs = cmd.Window, nil, 0
+		s.Window, s.Marks, s.ShippedUs, s.WholeRound = cmd.Window, nil, st.TimestampUs, 0
 	case !fits(st, cmd):
 		BreakWindow(st) // or its clock could pass the cursor, and the next round would find nothing wrong
 		return true
@@ -76,7 +76,13 @@ func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
 		return m.Line == cmd.Line || !slices.Contains(cmd.Lines, m.Line)
 	})
 	s.Marks = append(s.Marks, &wire.ShippingState_Mark{Line: cmd.Line, Round: cmd.Round, ClockUs: st.TimestampUs})
-	s.ReleasedUs = max(s.ReleasedUs, cmd.ShippedUs)
+	own := wire.CursorsIn(cmd.Cursors, st.Desc.Range())
+	if cmd.WholeRound != 0 && len(own) > 0 && own[0].First == st.Desc.First && own[len(own)-1].Last == st.Desc.Last {
+		s.WholeRound, s.ShippedUs = cmd.WholeRound, math.MaxUint64
+		for _, c := range own {
+			s.ShippedUs = min(s.ShippedUs, c.ThroughUs)
+		}
+	}
 	return true
 }
 
@@ -96,17 +102,18 @@ func joinShipping(left, right *wire.ShippingState) {
 			}
 		}
 	}
-	left.ReleasedUs, left.EarlierErasUs = max(left.ReleasedUs, right.GetReleasedUs()), max(left.EarlierErasUs, right.GetEarlierErasUs())
+	left.ShippedUs, left.WholeRound = min(left.ShippedUs, right.GetShippedUs()), max(left.WholeRound, right.GetWholeRound())
+	left.EarlierErasUs = max(left.EarlierErasUs, right.GetEarlierErasUs())
 }
 
 // heldForShipping returns the time, by the partition's clock, from which volumes must stay, and the first era that must.
 func heldForShipping(st *wire.PartitionState, clockMs uint64) (fromMs, era uint64) {
 	h, s := st.History, st.History.GetShipping()
 	for _, v := range h.GetVolumes() {
-		if len(s.GetMarks()) == 0 || v.LastUs <= s.ReleasedUs || v.LatestMs+maxUnshippedMs < clockMs {
+		if len(s.GetMarks()) == 0 || v.LastUs <= s.ShippedUs || v.LatestMs+maxUnshippedMs < clockMs {
 			continue
 		}
-		if s.EarlierErasUs > s.ReleasedUs {
+		if s.EarlierErasUs > s.ShippedUs {
 			return v.LatestMs, h.OldestEra
 		}
 		return v.LatestMs, oldestEraOf(st)
@@ -114,20 +121,12 @@ func heldForShipping(st *wire.PartitionState, clockMs uint64) (fromMs, era uint6
 	return math.MaxUint64, oldestEraOf(st)
 }
 
-// releaseTrimmed notes the rows that a step drops, which as a rule have been released already.
-func releaseTrimmed(h *wire.HistoryState, step *wire.TrimStep) {
+// dropsUnshipped reports whether a step takes rows that have waited too long to be shipped.
+func dropsUnshipped(h *wire.HistoryState, step *wire.TrimStep) bool {
 	s := h.Shipping
-	if s == nil {
-		return
-	}
-	if step.OldestEra > h.OldestEra {
-		s.ReleasedUs = max(s.ReleasedUs, s.EarlierErasUs)
-	}
-	for _, v := range h.Volumes {
-		if trims(step, h, v) {
-			s.ReleasedUs = max(s.ReleasedUs, v.LastUs)
-		}
-	}
+	return s != nil && slices.ContainsFunc(h.Volumes, func(v *wire.HistoryVolume) bool {
+		return v.LastUs > s.ShippedUs && (trims(step, h, v) || step.OldestEra > h.OldestEra && s.EarlierErasUs > s.ShippedUs && v.FirstUs <= s.EarlierErasUs)
+	})
 }
 
 // A Cargo is a partition's answer to an order to ship, and a frozen copy of its rows for another goroutine to read.
@@ -143,14 +142,15 @@ func NewCargo(st *wire.PartitionState, order *wire.ShipOrder, lockedUs uint64) *
 	c := &Cargo{Shipment: &wire.Shipment{Last: min(order.Last, st.Desc.Last), Generation: st.Desc.Generation}, order: order, clockUs: st.TimestampUs}
 	c.Broken, c.ClosedUs = !fits(st, order.Command), min(st.TimestampUs, lockedUs)
 	hashes := keyspace.Range{First: order.First, Last: c.Last}
+	now := &wire.ShippingCursor{Line: order.Command.Line, Round: order.Command.Round}
 	if order.Command.Window == order.Command.Round {
-		c.Cursors = wire.AppendCursor(nil, hashes, c.clockUs, order.Command.Line)
+		c.Cursors = append(c.Cursors, now.At(hashes, c.clockUs))
 	}
 	for _, at := range wire.CursorsIn(order.Command.Cursors, hashes) {
 		if at.ThroughUs >= st.History.GetLatestUs() {
 			at.ThroughUs = c.clockUs
 		}
-		c.Cursors = wire.AppendCursor(c.Cursors, at.Range(), at.ThroughUs, order.Command.Line)
+		c.Cursors = wire.AppendCursor(c.Cursors, now.At(at.Range(), at.ThroughUs))
 	}
 	return c
 }
@@ -183,7 +183,7 @@ func (c *Cargo) Read(batchBytes int, take func(rows []*wire.HistoryRow, bytes in
 	c.Cursors = nil
 	for _, at := range before {
 		done := func(first, last, throughUs uint64) {
-			c.Cursors = wire.AppendCursor(c.Cursors, keyspace.Range{First: first, Last: last}, throughUs, at.Line)
+			c.Cursors = wire.AppendCursor(c.Cursors, at.At(keyspace.Range{First: first, Last: last}, throughUs))
 		}
 		home, throughUs, ended := b.readHomes(c.view, c.order.Table, at, c.clockUs)
 		if ended {

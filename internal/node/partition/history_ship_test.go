@@ -47,10 +47,7 @@ func (s *shipper) round(batchBytes, batches int) (rows []*wire.HistoryRow, whole
 		cargo.Close()
 		cursors = append(cursors, cargo.Cursors...)
 	}
-	s.command.Cursors, s.command.Lines, s.command.ShippedUs = cursors, []uint64{s.command.Line}, math.MaxUint64
-	for _, c := range cursors {
-		s.command.ShippedUs = min(s.command.ShippedUs, c.ThroughUs)
-	}
+	s.command.Cursors, s.command.Lines, s.command.WholeRound = cursors, []uint64{s.command.Line}, s.command.Round
 	return rows, true
 }
 
@@ -100,11 +97,18 @@ func TestRowsWaitADayToBeShipped(t *testing.T) {
 	s.wantBroken(t)
 }
 
-func TestAnOutageLeavesNoGapIfNothingWasWritten(t *testing.T) {
+func TestAPartitionWhoseClockIsAheadTrimsWhatIsShipped(t *testing.T) {
 	s := shippedTable(&wire.HistorySettings{Era: 1, KeepS: 960})
+	s.t.split(1 << 63)
+	s.t.parts[0].apply(&wire.Command{Kind: &wire.Command_Tick{Tick: uint64(s.t.now().AddDate(0, 1, 0).UnixMicro())}})
 	s.put(10)
 	s.want(t, 10)
-	s.t.wait(48 * time.Hour)
+	s.want(t, 0)
+	if s.t.wait(time.Hour); s.rowsKept() != 0 {
+		t.Errorf("%d rows are kept", s.rowsKept())
+	}
+	s.t.merge(0)
+	s.t.wait(48 * time.Hour) // and an outage leaves no gap if nothing waits
 	s.want(t, 0)
 }
 
@@ -163,7 +167,7 @@ func TestAWindowEndsIfItsHistoryIsNotThePartitions(t *testing.T) {
 				s.t.wait(time.Minute)
 				s.round(1<<20, 1)
 			}
-			s.command.Cursors = earlier
+			s.command.Cursors, s.command.WholeRound = earlier, earlier[0].Round
 		},
 		"a salvaged partition that has merged": func(s *shipper) { BreakWindow(s.t.parts[1].state); s.t.merge(0) },
 		"writes while recovery was off": func(s *shipper) {

@@ -172,7 +172,9 @@ func applyTrim(w store.Writer, st *wire.PartitionState, step *wire.TrimStep) {
 		}
 	}
 	h := st.History
-	releaseTrimmed(h, step)
+	if dropsUnshipped(h, step) {
+		BreakWindow(st)
+	}
 	h.Volumes = slices.DeleteFunc(h.Volumes, func(v *wire.HistoryVolume) bool { return trims(step, h, v) })
 	if h.OldestEra = step.OldestEra; len(step.Runs) > 0 {
 		st.TimestampUs++

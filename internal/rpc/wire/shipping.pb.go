@@ -183,7 +183,8 @@ type ShippingCursor struct {
 	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
 	ThroughUs     uint64                 `protobuf:"varint,3,opt,name=through_us,json=throughUs,proto3" json:"through_us,omitempty"`
-	Line          uint64                 `protobuf:"fixed64,4,opt,name=line,proto3" json:"line,omitempty"` // for which they were
+	Line          uint64                 `protobuf:"fixed64,4,opt,name=line,proto3" json:"line,omitempty"`  // for which they were
+	Round         uint64                 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"` // in which those hashes last answered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +243,13 @@ func (x *ShippingCursor) GetThroughUs() uint64 {
 func (x *ShippingCursor) GetLine() uint64 {
 	if x != nil {
 		return x.Line
+	}
+	return 0
+}
+
+func (x *ShippingCursor) GetRound() uint64 {
+	if x != nil {
+		return x.Round
 	}
 	return 0
 }
@@ -412,11 +420,11 @@ type ShipCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Line          uint64                 `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Window        uint64                 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`                        // the round in which the table's open window began. If that is this one, it begins here, and nothing is shipped
-	Cursors       []*ShippingCursor      `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                       // of the order's hashes
-	Lines         []uint64               `protobuf:"fixed64,5,rep,packed,name=lines,proto3" json:"lines,omitempty"`                  // of all the table's cursors
-	ShippedUs     uint64                 `protobuf:"varint,6,opt,name=shipped_us,json=shippedUs,proto3" json:"shipped_us,omitempty"` // the least of those
-	Generation    uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                // filled in by the leader. Under any other, nothing happens
+	Window        uint64                 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`                           // the round in which the table's open window began. If that is this one, it begins here, and nothing is shipped
+	Cursors       []*ShippingCursor      `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                          // of the order's hashes
+	Lines         []uint64               `protobuf:"fixed64,5,rep,packed,name=lines,proto3" json:"lines,omitempty"`                     // of all the table's cursors
+	WholeRound    uint64                 `protobuf:"varint,6,opt,name=whole_round,json=wholeRound,proto3" json:"whole_round,omitempty"` // of all those, if they are of the same one. The partition may then trim what its own have passed
+	Generation    uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                   // filled in by the leader. Under any other, nothing happens
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,9 +494,9 @@ func (x *ShipCommand) GetLines() []uint64 {
 	return nil
 }
 
-func (x *ShipCommand) GetShippedUs() uint64 {
+func (x *ShipCommand) GetWholeRound() uint64 {
 	if x != nil {
-		return x.ShippedUs
+		return x.WholeRound
 	}
 	return 0
 }
@@ -505,7 +513,8 @@ type ShippingState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Window        uint64                 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
 	Marks         []*ShippingState_Mark  `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`                                         // none if the window has been broken, or none has begun
-	ReleasedUs    uint64                 `protobuf:"varint,3,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`            // rows up to this may be gone
+	ShippedUs     uint64                 `protobuf:"varint,3,opt,name=shipped_us,json=shippedUs,proto3" json:"shipped_us,omitempty"`               // its rows up to this may be trimmed
+	WholeRound    uint64                 `protobuf:"varint,5,opt,name=whole_round,json=wholeRound,proto3" json:"whole_round,omitempty"`            // the latest that has let it trim, so a cursor of an earlier one may miss rows
 	EarlierErasUs uint64                 `protobuf:"varint,4,opt,name=earlier_eras_us,json=earlierErasUs,proto3" json:"earlier_eras_us,omitempty"` // no row of an earlier era is later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -555,9 +564,16 @@ func (x *ShippingState) GetMarks() []*ShippingState_Mark {
 	return nil
 }
 
-func (x *ShippingState) GetReleasedUs() uint64 {
+func (x *ShippingState) GetShippedUs() uint64 {
 	if x != nil {
-		return x.ReleasedUs
+		return x.ShippedUs
+	}
+	return 0
+}
+
+func (x *ShippingState) GetWholeRound() uint64 {
+	if x != nil {
+		return x.WholeRound
 	}
 	return 0
 }
@@ -860,13 +876,14 @@ const file_shipping_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\x06R\x04last\x12,\n" +
 	"\x12earliest_commit_us\x18\x04 \x01(\x04R\x10earliestCommitUs\x12\x1b\n" +
 	"\tlatest_us\x18\x05 \x01(\x04R\blatestUs\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"m\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"\x83\x01\n" +
 	"\x0eShippingCursor\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
 	"through_us\x18\x03 \x01(\x04R\tthroughUs\x12\x12\n" +
-	"\x04line\x18\x04 \x01(\x06R\x04line\"\xb1\x01\n" +
+	"\x04line\x18\x04 \x01(\x06R\x04line\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb1\x01\n" +
 	"\vShipRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\x06R\x04line\x12\x14\n" +
@@ -880,23 +897,25 @@ const file_shipping_proto_rawDesc = "" +
 	"\x05shelf\x18\x02 \x01(\rR\x05shelf\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x122\n" +
-	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\"\xdb\x01\n" +
+	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\"\xdd\x01\n" +
 	"\vShipCommand\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\x04R\x06window\x125\n" +
 	"\acursors\x18\x04 \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x12\x14\n" +
-	"\x05lines\x18\x05 \x03(\x06R\x05lines\x12\x1d\n" +
-	"\n" +
-	"shipped_us\x18\x06 \x01(\x04R\tshippedUs\x12\x1e\n" +
+	"\x05lines\x18\x05 \x03(\x06R\x05lines\x12\x1f\n" +
+	"\vwhole_round\x18\x06 \x01(\x04R\n" +
+	"wholeRound\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\xf4\x01\n" +
+	"generation\"\x93\x02\n" +
 	"\rShippingState\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x04R\x06window\x125\n" +
-	"\x05marks\x18\x02 \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x1f\n" +
-	"\vreleased_us\x18\x03 \x01(\x04R\n" +
-	"releasedUs\x12&\n" +
+	"\x05marks\x18\x02 \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x1d\n" +
+	"\n" +
+	"shipped_us\x18\x03 \x01(\x04R\tshippedUs\x12\x1f\n" +
+	"\vwhole_round\x18\x05 \x01(\x04R\n" +
+	"wholeRound\x12&\n" +
 	"\x0fearlier_eras_us\x18\x04 \x01(\x04R\rearlierErasUs\x1aK\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +

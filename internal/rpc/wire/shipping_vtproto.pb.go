@@ -76,6 +76,7 @@ func (m *ShippingCursor) CloneVT() *ShippingCursor {
 	r.Last = m.Last
 	r.ThroughUs = m.ThroughUs
 	r.Line = m.Line
+	r.Round = m.Round
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -144,7 +145,7 @@ func (m *ShipCommand) CloneVT() *ShipCommand {
 	r.Line = m.Line
 	r.Round = m.Round
 	r.Window = m.Window
-	r.ShippedUs = m.ShippedUs
+	r.WholeRound = m.WholeRound
 	r.Generation = m.Generation
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*ShippingCursor, len(rhs))
@@ -194,7 +195,8 @@ func (m *ShippingState) CloneVT() *ShippingState {
 	}
 	r := new(ShippingState)
 	r.Window = m.Window
-	r.ReleasedUs = m.ReleasedUs
+	r.ShippedUs = m.ShippedUs
+	r.WholeRound = m.WholeRound
 	r.EarlierErasUs = m.EarlierErasUs
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*ShippingState_Mark, len(rhs))
@@ -379,6 +381,9 @@ func (this *ShippingCursor) EqualVT(that *ShippingCursor) bool {
 	if this.Line != that.Line {
 		return false
 	}
+	if this.Round != that.Round {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -509,7 +514,7 @@ func (this *ShipCommand) EqualVT(that *ShipCommand) bool {
 			return false
 		}
 	}
-	if this.ShippedUs != that.ShippedUs {
+	if this.WholeRound != that.WholeRound {
 		return false
 	}
 	if this.Generation != that.Generation {
@@ -576,10 +581,13 @@ func (this *ShippingState) EqualVT(that *ShippingState) bool {
 			}
 		}
 	}
-	if this.ReleasedUs != that.ReleasedUs {
+	if this.ShippedUs != that.ShippedUs {
 		return false
 	}
 	if this.EarlierErasUs != that.EarlierErasUs {
+		return false
+	}
+	if this.WholeRound != that.WholeRound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -892,6 +900,11 @@ func (m *ShippingCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Round != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Line != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Line))
@@ -1092,8 +1105,8 @@ func (m *ShipCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.ShippedUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShippedUs))
+	if m.WholeRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeRound))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1216,13 +1229,18 @@ func (m *ShippingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WholeRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeRound))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.EarlierErasUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierErasUs))
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.ReleasedUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedUs))
+	if m.ShippedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShippedUs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1523,6 +1541,9 @@ func (m *ShippingCursor) SizeVT() (n int) {
 	if m.Line != 0 {
 		n += 9
 	}
+	if m.Round != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1609,8 +1630,8 @@ func (m *ShipCommand) SizeVT() (n int) {
 	if len(m.Lines) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lines)*8)) + len(m.Lines)*8
 	}
-	if m.ShippedUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShippedUs))
+	if m.WholeRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WholeRound))
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
@@ -1653,11 +1674,14 @@ func (m *ShippingState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ReleasedUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
+	if m.ShippedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShippedUs))
 	}
 	if m.EarlierErasUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierErasUs))
+	}
+	if m.WholeRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WholeRound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2142,6 +2166,25 @@ func (m *ShippingCursor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Line = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2649,9 +2692,9 @@ func (m *ShipCommand) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShippedUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeRound", wireType)
 			}
-			m.ShippedUs = 0
+			m.WholeRound = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2661,7 +2704,7 @@ func (m *ShipCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShippedUs |= uint64(b&0x7F) << shift
+				m.WholeRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2890,9 +2933,9 @@ func (m *ShippingState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShippedUs", wireType)
 			}
-			m.ReleasedUs = 0
+			m.ShippedUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2902,7 +2945,7 @@ func (m *ShippingState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReleasedUs |= uint64(b&0x7F) << shift
+				m.ShippedUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2922,6 +2965,25 @@ func (m *ShippingState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlierErasUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeRound", wireType)
+			}
+			m.WholeRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WholeRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3803,6 +3865,25 @@ func (m *ShippingCursor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Line = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4314,9 +4395,9 @@ func (m *ShipCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShippedUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeRound", wireType)
 			}
-			m.ShippedUs = 0
+			m.WholeRound = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4326,7 +4407,7 @@ func (m *ShipCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShippedUs |= uint64(b&0x7F) << shift
+				m.WholeRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4555,9 +4636,9 @@ func (m *ShippingState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShippedUs", wireType)
 			}
-			m.ReleasedUs = 0
+			m.ShippedUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4567,7 +4648,7 @@ func (m *ShippingState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReleasedUs |= uint64(b&0x7F) << shift
+				m.ShippedUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4587,6 +4668,25 @@ func (m *ShippingState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlierErasUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeRound", wireType)
+			}
+			m.WholeRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WholeRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
