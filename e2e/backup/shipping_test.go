@@ -33,9 +33,9 @@ type shipyard struct {
 
 const shippedTable = "ledger"
 
-func startShipyard(t *testing.T, controls, nodes int) *shipyard {
+func startShipyard(t *testing.T, controls, nodes int, every string) *shipyard {
 	dir, cfg := inFolder(t)
-	cfg.Controls, cfg.Nodes, cfg.Routers, cfg.Flags = controls, nodes, 1, map[cluster.Role][]string{cluster.Control: {"--ship-every", "300ms"}}
+	cfg.Controls, cfg.Nodes, cfg.Routers, cfg.Flags = controls, nodes, 1, map[cluster.Role][]string{cluster.Control: {"--ship-every", every}}
 	y := &shipyard{site: start(t, cfg), dir: dir, slots: map[int64]bool{}, was: map[int64]map[int64]bool{}}
 	var err error
 	y.archive, err = archive.Open(y.ctx, cfg.Backups)
@@ -137,7 +137,7 @@ func (y *shipyard) slotsAt(t *wire.ShippedTable, second int64) map[int64]bool {
 
 func TestShippingLeavesNoGapThroughFaults(t *testing.T) {
 	t.Parallel()
-	y := startShipyard(t, 3, 4)
+	y := startShipyard(t, 3, 4, "300ms")
 	controls, nodes := y.Members(cluster.Control), y.Members(cluster.Node)
 	y.writeSecond()
 	check(t, y.operator.Split(y.ctx, shippedTable, 1<<60))
@@ -169,18 +169,20 @@ func TestShippingLeavesNoGapThroughFaults(t *testing.T) {
 	y.wantWindows(1)
 }
 
-func TestTimesAreNotRestorableWhileRecoveryWasOff(t *testing.T) {
+// As a rule no round of all tables falls into this test.
+func TestAWindowBeginsAtOnceAndEndsWithTheTablesLastWrite(t *testing.T) {
 	t.Parallel()
-	y := startShipyard(t, 1, 3)
-	y.awaitShipped(y.writeSecond())
+	y := startShipyard(t, 1, 3, "1m")
 	y.setDays(0)
 	y.await("it has ended", func() bool { return y.entry().Ending == wire.ShippedTable_TURNED_OFF })
 	off := y.writeSecond()
+	y.write()
 	y.setDays(1)
 	y.await("it is restorable again", func() bool { return shipped.Restorable(y.entry()) })
-	y.awaitShipped(y.writeSecond())
+	y.write()
 	check(t, y.operator.DeleteTable(y.ctx, shippedTable))
-	y.await("it is known to be deleted", func() bool { return y.entry().Ending == wire.ShippedTable_DELETED })
+	windows := shipped.Windows(y.entry())
+	y.was[windows[len(windows)-1].To] = y.slots
 	y.wantWindows(2, off)
 	if backups := y.list(dynamodb.ListBackupsInput{}); len(backups) > 0 {
 		t.Errorf("bases are listed as backups: %v", backups)

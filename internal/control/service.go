@@ -263,6 +263,9 @@ func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*w
 }
 
 func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
+	if l := s.leader.Load(); l != nil {
+		l.shipper.CatchUp(ctx, table.Name)
+	}
 	return s.changeTable(ctx, table.Name, func(st *controller.Controller, now time.Duration, call uint64) (*wire.Table, error) {
 		return st.DeleteTable(now, call, table.Name)
 	})

@@ -39,14 +39,16 @@ type Shipper struct {
 	manifest atomic.Pointer[latestManifest]
 
 	// Only Run uses these.
-	described map[uint64]uint64 // the versions of the tables' descriptions in the last manifest
-	checked   time.Time         // when that was made
-	marked    uint64            // the latest round that a partition has told of, which a catalog that was lost doesn't know
+	described   map[uint64]uint64 // the versions of the tables' descriptions in the last manifest
+	checked     time.Time         // when that was made
+	owedAfterMs uint64            // the manifest's elapsed time when the last round of all tables began
+	marked      uint64            // the latest round that a partition has told of, which a catalog that was lost doesn't know
 
 	mu      sync.Mutex
 	problem string    // of the last round
 	soundAt time.Time // when it was last known that nothing is behind but what the manifest shows
 	wanted  int       // tables whose recovery is on
+	urgent  map[uint64]bool
 }
 
 // latestManifest is the last that this term has read or written, and when.
@@ -65,7 +67,7 @@ func (s *Shipper) Manifest() *wire.ShippingManifest {
 
 // NewShipper takes the time between rounds, and a clock in Unix milliseconds.
 func NewShipper(m *Manager, every time.Duration, date func() int64) *Shipper {
-	s := &Shipper{m: m, every: every, date: date, wake: make(chan struct{}, 1), soundAt: time.Now()}
+	s := &Shipper{m: m, every: every, date: date, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}}
 	if m.Pasts.shipper = s; m.store != nil {
 		s.store = shipped.In(m.store.Archive)
 	}
@@ -79,13 +81,37 @@ func NewShipper(m *Manager, every time.Duration, date func() int64) *Shipper {
 // Wake brings a round forward for the tables that have yet to be restorable.
 func (s *Shipper) Wake() { wait.Wake(s.wake) }
 
-// gap is the least time between rounds.
-func (s *Shipper) gap() time.Duration { return min(max(s.every/12, time.Second/2), s.every) }
+// catchUpLimit is how long a deletion waits for the store.
+const catchUpLimit = 5 * time.Second
+
+// CatchUp waits a moment for a table's changes so far to be restorable, if it has recovery. It is for one that is about to be deleted.
+func (s *Shipper) CatchUp(ctx context.Context, name string) {
+	tables := s.Manifest().GetTables()
+	at := slices.IndexFunc(tables, func(t *wire.ShippedTable) bool { return t.Table.Name == name && shipped.OpenWindow(t).GetBases() > 0 })
+	if at < 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
+	defer cancel()
+	id, second := tables[at].Table.Id, shipped.SecondOf(uint64(s.date())*1000)
+	wait.For(ctx, time.Duration(second*1000-s.date())*time.Millisecond)
+	for w := shipped.OpenWindow(tables[at]); w != nil && int64(w.ToUs/1e6) < second; w = shipped.OpenWindow(shipped.Find(s.Manifest(), id)) {
+		s.mu.Lock()
+		s.urgent[id] = true
+		s.mu.Unlock()
+		if s.Wake(); !wait.For(ctx, firstPause) {
+			return
+		}
+	}
+}
+
+// pause is what a round waits, for each pass so far, before it asks again. That is about a failover's time.
+func (s *Shipper) pause() time.Duration { return min(s.every/4, time.Second) }
 
 // work is how long nodes may spend on a round. Waiting for one that has stopped takes up to two thirds more.
 func (s *Shipper) work() time.Duration { return max(s.every/2, 3*time.Second) }
 
-// Run ships until the term ends.
+// Run ships until the term ends. Between the rounds of all tables come others, for those that the last has left behind.
 func (s *Shipper) Run(ctx context.Context) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
@@ -93,30 +119,33 @@ func (s *Shipper) Run(ctx context.Context) {
 	if s.store != nil {
 		beside.Go(func() { s.prune(ctx) })
 	}
-	for due := time.Now(); wait.For(ctx, s.gap()); {
+	for due, next := time.Now(), time.Duration(0); ; {
 		select {
-		case <-time.After(time.Until(due)):
+		case <-time.After(min(time.Until(due), next)):
 		case <-s.wake:
 		case <-ctx.Done():
 			return
 		}
-		all := !time.Now().Before(due)
+		began := time.Now()
+		all := !began.Before(due)
 		if all {
-			due = time.Now().Add(s.every)
+			due, s.owedAfterMs = began.Add(s.every), s.Manifest().GetElapsedMs()
 		}
-		again, err := s.round(ctx, all)
-		if again {
-			due = time.Now()
-		} else if err != nil && all {
-			due = time.Now().Add(s.every / 4)
+		backlog, err := s.round(ctx, all)
+		if next = s.every; backlog {
+			next = 0
+		} else if err != nil {
+			next = s.every / 4
 		}
-		if ctx.Err() == nil && (all || err != nil) {
+		if ctx.Err() == nil {
 			s.note(err)
 		}
+		// Each round writes the whole manifest, so with many tables it must not follow the last at once.
+		wait.For(ctx, min(max(2*time.Since(began), firstPause), s.every/12))
 	}
 }
 
-// round ships every table, or only those that aren't restorable yet. It reports whether there is a backlog.
+// round ships every table, or only those that are owed a round. It reports whether there is more to do at once.
 func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error) {
 	var sources []controller.Source
 	var line uint64
@@ -135,10 +164,13 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 		return false, err
 	}
 	s.mu.Lock()
-	s.wanted = len(sources)
+	urgent := s.urgent
+	s.wanted, s.urgent = len(sources), map[uint64]bool{}
 	s.mu.Unlock()
 	asked := slices.DeleteFunc(slices.Clone(sources), func(t controller.Source) bool {
-		return len(t.Partitions) == 0 || !all && shipped.Restorable(shipped.Find(last, t.ID))
+		entry := shipped.Find(last, t.ID)
+		owed := all || urgent[t.ID] || !shipped.Restorable(entry) || shipped.OpenWindow(entry).ElapsedMs <= s.owedAfterMs
+		return len(t.Partitions) == 0 || !owed
 	})
 	switch {
 	case len(sources) == 0 && (s.store == nil || line == 0):
@@ -208,6 +240,11 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 	s.described, s.checked = described, began
 	s.manifest.Store(&latestManifest{next, began})
 	s.bases.follow(ctx, next)
+	if slices.ContainsFunc(next.Tables, func(t *wire.ShippedTable) bool {
+		return bases[shipped.Find(last, t.Table.Id).GetMaking()] != nil && t.Making == "" && !shipped.Restorable(t)
+	}) {
+		time.AfterFunc(time.Second, s.Wake) // its base ended within this second
+	}
 	return r.Backlogged(), trouble
 }
 
@@ -226,7 +263,7 @@ func (s *Shipper) cover(ctx context.Context, r *shipped.Round, request *wire.Shi
 		if len(left) == 0 {
 			return nil
 		}
-		if pass == passes || time.Now().After(late) || !wait.For(ctx, time.Duration(pass)*s.gap()/4) {
+		if pass == passes || time.Now().After(late) || !wait.For(ctx, time.Duration(pass)*s.pause()) {
 			return cmp.Or(trouble, errors.New("a partition has changed each time that it was asked"))
 		}
 		if err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
@@ -301,7 +338,7 @@ func (s *Shipper) open(ctx context.Context, line uint64, own bool, sources []con
 			return err
 		}
 	}
-	s.described, s.checked = nil, time.Now()
+	s.described, s.checked, s.owedAfterMs = nil, time.Now(), last.ElapsedMs
 	s.manifest.Store(&latestManifest{last, s.checked})
 	return nil
 }

@@ -23,18 +23,19 @@ import (
 
 // The parts of the benchmark of recovery, and their facts.
 const (
-	shippingPart, storeDownPart, backlogPart = "shipping", "down", "backlog"
+	shippingPart, storeDownPart, backlogPart, tablesPart = "shipping", "down", "backlog", "tables"
 
 	behindFact, catchUpFact, objectsFact, storedFact = "behind, s", "caught up, s", "objects", "stored, MB"
 )
 
 // Recovery is the benchmark of shipping changes for point-in-time recovery.
 type Recovery struct {
-	Parts     []string      `help:"What to measure: see the presets of these names." enum:"shipping,down,backlog" default:"shipping,down,backlog"`
+	Parts     []string      `help:"What to measure: see the presets of these names." enum:"shipping,down,backlog,tables" default:"shipping,down,backlog"`
 	Runs      int           `help:"How many runs of each part, each on fresh tables." default:"3"`
 	ShipEvery time.Duration `group:"Recovery" help:"Control's flag. The default puts several rounds in each opening, which ship as much as fewer would." default:"5s"`
 	Outage    time.Duration `group:"Recovery" help:"How long the store is down, in the part backlog." default:"1m"`
 	Rate      float64       `group:"Recovery" help:"Writes a second before, during and after that." default:"10000"`
+	Tables    int           `group:"Recovery" help:"How many tables share those writes, in the part tables. Each has three partitions." default:"300"`
 
 	Opening `embed:""`
 	Flags   `embed:"" json:"-"`
@@ -44,6 +45,7 @@ var recoveryPresets = presets{
 	{shippingPart, "--parts=shipping", "Tournaments without recovery, in turn with others whose tables have it."},
 	{storeDownPart, "--parts=down", "The same, while the store is down."},
 	{backlogPart, "--parts=backlog --ceiling=10000", "How soon the latest restorable time catches up after an outage of the store."},
+	{tablesPart, "--parts=tables --runs=1 --ship-every=1m --rate=4500", "Production's tables and writes for six nodes: what they cost while idle, and how many objects they make."},
 	{"quick", "--warm-up=2s --calm=5s --surge=10s", "The same loads in 17 seconds."},
 	{"laptop", "--budget=2000 --steady=2 --quiet-rate=200 --rate=500 --nodes=3 --routers=1 --controls=1", "Small enough for a few cores."},
 }
@@ -61,7 +63,7 @@ func (b *Recovery) Run(ctx context.Context, cli *kong.Context, s Subject) error 
 
 func (b *Recovery) check() error {
 	return cmp.Or(
-		need(min(b.Runs, len(b.Parts)) > 0 && b.Rate > 0 && b.Outage > 0, "--runs, --rate and --outage must be positive"),
+		need(min(b.Runs, b.Tables, len(b.Parts)) > 0 && b.Rate > 0 && b.Outage > 0, "--runs, --tables, --rate and --outage must be positive"),
 		need(b.Machines == 1 && b.own(), "this benchmark starts a cluster of its own, whose store it takes away"), b.checkShape(),
 	)
 }
@@ -89,10 +91,15 @@ func (b *Recovery) play(ctx context.Context, r *rig) error {
 	for _, part := range b.Parts {
 		for run := 1; run <= b.Runs; run++ {
 			name := fmt.Sprint(part, " ", run)
-			if part == backlogPart {
+			switch part {
+			case backlogPart:
 				err = b.playBacklog(ctx, r, v, name)
-			} else {
-				err = cmp.Or(b.playOpening(ctx, r, v, name+", without", ""), b.playOpening(ctx, r, v, name+", with", part))
+			case tablesPart:
+				err = b.playTables(ctx, r, v, name)
+			default:
+				if err = b.playOpening(ctx, r, v, name+", without", ""); err == nil {
+					err = b.playOpening(ctx, r, v, name+", with", part)
+				}
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
@@ -214,6 +221,37 @@ func (b *Recovery) playBacklog(ctx context.Context, r *rig, v vault, name string
 	return cmp.Or(r.play(ctx, t, catchUp), r.deleteTables(ctx, t.Tables))
 }
 
+// playTables leaves the tables all but idle for a round, without recovery and with it, and then writes to them all for two.
+func (b *Recovery) playTables(ctx context.Context, r *rig, v vault, name string) error {
+	tables := make([]client.Table, b.Tables)
+	for i := range tables {
+		tables[i] = client.Table{Name: r.tableName(fmt.Sprint("shipped", i)), ReadBudget: 1, WriteBudget: 100 + int(2*b.Rate)/b.Tables, Partitions: 3, Fixed: true}
+	}
+	play := func(phase string, rounds time.Duration, used int, rate float64, watched bool) error {
+		t := r.newTrial(name+", "+phase, rounds*b.ShipEvery)
+		for _, table := range tables[:used] {
+			t.addTable(table)
+		}
+		t.addStream(load.Stream{Name: ordinary, Protected: true, Tables: used, Players: b.Players, FirstPlayer: uint32(len(r.trials)%4) * b.Players, Sizes: []int{archivedItemSize}, Rate: load.Level(rate)})
+		if watched {
+			return r.play(ctx, t, v.watch(t))
+		}
+		return r.play(ctx, t)
+	}
+	for _, step := range []func() error{
+		func() error { return r.createTables(ctx, tables) },
+		func() error { return play("idle without", 1, 1, 1, false) },
+		func() error { return v.protect(ctx, tables) },
+		func() error { return play("idle with", 1, 1, 1, true) },
+		func() error { return play("busy", 2, b.Tables, b.Rate, true) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return r.deleteTables(ctx, tables)
+}
+
 func (b *Recovery) judge(r *report.Report, all []*trial) {
 	for _, part := range b.Parts {
 		trials := slices.DeleteFunc(slices.Clone(all), func(t *trial) bool { return !strings.HasPrefix(t.Name, part) })
@@ -225,15 +263,19 @@ func (b *Recovery) judge(r *report.Report, all []*trial) {
 			r.Figure("catch_up_s", fact(catchUpFact).most())
 			continue
 		}
-		b.describe(r, trials[:len(trials)/2])
-		r.Table("Each opening", behindFact, objectsFact, storedFact, "nodes' cores")
+		r.Table("Each run", behindFact, objectsFact, storedFact, "nodes' cores", "control's cores")
 		for _, t := range trials {
-			r.Row(t.Name, t.Facts[behindFact], t.Facts[objectsFact], t.Facts[storedFact], t.cores("node"))
+			r.Row(t.Name, t.Facts[behindFact], t.Facts[objectsFact], t.Facts[storedFact], t.cores("node"), t.cores("control"))
 		}
-		if part == shippingPart {
+		if part != storeDownPart {
 			r.Check(fact(behindFact).most() <= 3*b.ShipEvery.Seconds(), "The latest restorable time is at most three rounds behind", "%.1f s at most", fact(behindFact).most())
 			r.Figure("behind_s", fact(behindFact).most())
 		}
+		if part == tablesPart {
+			r.Describe("%v tables of three partitions. They are idle for a round of %v, and then take %v writes of 1,000 bytes a second for two.", b.Tables, b.ShipEvery, b.Rate)
+			continue
+		}
+		b.describe(r, trials[:len(trials)/2])
 		b.judgePairs(r, trials, part+"_", map[string]string{shippingPart: "recovery", storeDownPart: "recovery, while the store is down"}[part])
 	}
 }
