@@ -180,9 +180,11 @@ func TestAWindowBeginsAtOnceAndEndsWithTheTablesLastWrite(t *testing.T) {
 	y.setDays(1)
 	y.await("it is restorable again", func() bool { return shipped.Restorable(y.entry()) })
 	y.write()
+	began := time.Now()
 	check(t, y.operator.DeleteTable(y.ctx, shippedTable))
-	windows := shipped.Windows(y.entry())
-	y.was[windows[len(windows)-1].To] = y.slots
+	if windows := shipped.Windows(y.entry()); time.Since(began) < 5*time.Second { // or else control may have stopped waiting
+		y.was[windows[len(windows)-1].To] = y.slots
+	}
 	y.wantWindows(2, off)
 	if backups := y.list(dynamodb.ListBackupsInput{}); len(backups) > 0 {
 		t.Errorf("bases are listed as backups: %v", backups)

@@ -2,11 +2,15 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/backup/bucket"
+	"heatsink/internal/backup/shipped"
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 )
@@ -14,12 +18,28 @@ import (
 // A consumer has read a write that the survivor missed. It must still get the writes that follow the salvage.
 func TestAConsumerGoesOnThroughASalvage(t *testing.T) {
 	t.Parallel()
-	s := start(t, cluster.Config{})
+	backups, err := bucket.FolderURL(t.TempDir())
+	check(t, err)
+	s := start(t, cluster.Config{Backups: backups, Flags: map[cluster.Role][]string{cluster.Control: {"--ship-every", "500ms"}}})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	check(t, s.client.CreateTable(ctx, client.Table{Name: "players", ReadBudget: 50, WriteBudget: 50, Stream: true, StreamShards: 1}))
 	arn, err := s.client.LatestStream(ctx, "players")
 	check(t, err)
+	// Point-in-time recovery, on the other hand, gets a gap.
+	check(t, s.client.Insist(ctx, client.Dynamo+"UpdateContinuousBackups", fields{"TableName": "players", "PointInTimeRecoverySpecification": fields{"PointInTimeRecoveryEnabled": true}}, nil))
+	store, err := archive.Open(ctx, backups)
+	check(t, err)
+	awaitWindows := func(n int) {
+		eventually(t, func() error {
+			heads, err := shipped.In(store).Heads(ctx)
+			if len(heads) == 0 || len(heads[0].Tables) == 0 || len(shipped.Windows(heads[0].Tables[0])) != n {
+				return fmt.Errorf("there should be %d windows in %v: %v", n, heads, err)
+			}
+			return nil
+		})
+	}
+	awaitWindows(1)
 	images, ended := make(chan string, 10), make(chan error, 1)
 	go func() {
 		ended <- client.Follower{Client: s.client, ARN: arn, Take: func(_ string, records []client.Record) bool {
@@ -48,6 +68,7 @@ func TestAConsumerGoesOnThroughASalvage(t *testing.T) {
 	}
 	s.await(s.salvageKeeping(survivor)+" --accept-loss players", "Salvaged")
 	s.setCounter("players", 3)
+	awaitWindows(2)
 	check(t, s.client.DisableStream(ctx, "players"))
 	for image := range images {
 		got = append(got, image)

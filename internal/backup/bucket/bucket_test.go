@@ -35,6 +35,14 @@ func TestAFolderAndS3BehaveAlike(t *testing.T) {
 		if err := errors.Join(err, getErr, listErr); err != nil || string(data) != "newer" || !maps.Equal(found, map[string]int64{"a/b/c": 5, "a/empty": 0}) {
 			t.Errorf("%s gave %q, and lists %v: %v", location, data, found, err)
 		}
+		for part, want := range map[[2]int64]string{{1, 3}: "ewe", {3, 9}: "er", {5, 1}: ""} {
+			if data, err := b.GetPart(ctx, "a/b/c", part[0], part[1]); string(data) != want || err != nil {
+				t.Errorf("%s: the part %v is %q: %v", location, part, data, err)
+			}
+		}
+		if _, err := b.GetPart(ctx, "a/gone", 0, 1); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s: a part of a missing object gave %v", location, err)
+		}
 		if at, err := b.Modified(ctx, "a/b/c"); err != nil || time.Since(at).Abs() > 10*time.Minute {
 			t.Errorf("%s: a new object is dated %v: %v", location, at, err)
 		}

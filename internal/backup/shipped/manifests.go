@@ -24,7 +24,7 @@ func manifestName(line, round uint64) string { return fmt.Sprintf(manifestFormat
 
 // PutManifest ends a round.
 func (s *Store) PutManifest(ctx context.Context, m *wire.ShippingManifest) error {
-	data := compress(make([]byte, sha256.Size), m)
+	data := s.compress(make([]byte, sha256.Size), m)
 	copy(data, checksum(data[sha256.Size:]))
 	return s.bucket.Put(ctx, manifestName(m.Line, m.Round), data)
 }
@@ -56,7 +56,7 @@ func (s *Store) Manifest(ctx context.Context, line, round uint64) (*wire.Shippin
 		return nil, err
 	}
 	n, m := min(len(data), sha256.Size), new(wire.ShippingManifest)
-	if data, err = expand(name, data[n:], data[:n]); err != nil {
+	if data, err = s.expand(name, data[n:], data[:n]); err != nil {
 		return nil, err
 	}
 	if err := level.Unmarshal(data, m); err != nil {

@@ -50,7 +50,7 @@ func (p *Packer) add(ctx context.Context, m message) (*wire.StoredPart, error) {
 	if offset == 0 {
 		p.name = p.folder + "/" + rand.Text()
 	}
-	p.data = compress(p.data, m)
+	p.data = p.store.compress(p.data, m)
 	part := &wire.StoredPart{File: p.name, Offset: int64(offset), Size: int64(len(p.data) - offset), Sha256: checksum(p.data[offset:])}
 	if len(p.data) >= fileBytes {
 		return part, p.Flush(ctx)

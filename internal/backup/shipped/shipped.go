@@ -33,10 +33,16 @@ import (
 type Store struct {
 	archive *archive.Archive
 	bucket  bucket.Bucket
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder // it is given nothing whose checksum hasn't been checked
 }
 
 // In returns the histories that lie beside an archive's backups.
-func In(a *archive.Archive) *Store { return &Store{a, a.Bucket()} }
+func In(a *archive.Archive) *Store {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true)) // the options are valid
+	decoder, _ := zstd.NewReader(nil)
+	return &Store{a, a.Bucket(), encoder, decoder}
+}
 
 const basePrefix = "base-"
 
@@ -57,20 +63,14 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", archive.ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// Both may be shared, and their options are valid. Nothing is decoded before its checksum has been.
-var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(2), zstd.WithZeroFrames(true))
-	decoder, _ = zstd.NewReader(nil)
-)
-
 type message interface {
 	MarshalVT() ([]byte, error)
 }
 
 // compress appends a message.
-func compress(to []byte, m message) []byte {
+func (s *Store) compress(to []byte, m message) []byte {
 	plain, _ := m.MarshalVT() // generated code, which can't fail
-	return encoder.EncodeAll(plain, to)
+	return s.encoder.EncodeAll(plain, to)
 }
 
 func checksum(data []byte) []byte {
@@ -78,11 +78,11 @@ func checksum(data []byte) []byte {
 	return sum[:]
 }
 
-func expand(name string, data, sum []byte) ([]byte, error) {
+func (s *Store) expand(name string, data, sum []byte) ([]byte, error) {
 	if !bytes.Equal(checksum(data), sum) {
 		return nil, damaged("%s doesn't match its checksum", name)
 	}
-	return decoder.DecodeAll(data, nil)
+	return s.decoder.DecodeAll(data, nil)
 }
 
 func (s *Store) read(ctx context.Context, part *wire.StoredPart) ([]byte, error) {
@@ -95,7 +95,7 @@ func (s *Store) read(ctx context.Context, part *wire.StoredPart) ([]byte, error)
 	} else if err != nil {
 		return nil, err
 	}
-	return expand(part.File, data, part.Sha256)
+	return s.expand(part.File, data, part.Sha256)
 }
 
 // Link reads one. Like every read, it fails with archive.ErrDamaged unless the store has just what was written.

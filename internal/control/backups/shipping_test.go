@@ -1,0 +1,157 @@
+package backups
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/backup/shipped"
+	"heatsink/internal/backup/shipped/shippedtest"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+)
+
+// A shippingAgent has a change to ship for every order, which it says is large.
+type shippingAgent struct {
+	wire.BackupAgentClient
+	store *shipped.Store
+	down  atomic.Bool
+	calls atomic.Int64
+}
+
+func (a *shippingAgent) Export(_ context.Context, r *wire.ExportRequest, _ ...grpc.CallOption) (*wire.BackupSegment, error) {
+	now := uint64(time.Now().UnixMicro())
+	return &wire.BackupSegment{First: r.First, Last: r.Last, ClockUs: now, LatestUs: now}, nil
+}
+
+func (a *shippingAgent) Ship(ctx context.Context, r *wire.ShipRequest, _ ...grpc.CallOption) (*wire.ShipResponse, error) {
+	if a.calls.Add(1); a.down.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	now, hold, response := uint64(time.Now().UnixMicro()), a.store.NewHold(r), new(wire.ShipResponse)
+	for _, order := range r.Orders {
+		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: now}
+		if response.Shipments = append(response.Shipments, s); r.Line == 0 {
+			continue
+		}
+		s.Cursors = []*wire.ShippingCursor{{First: order.First, Last: order.Last, ThroughUs: now, Line: r.Line, Round: r.Round}}
+		var err error
+		if s.Sections, err = hold.AddRows(ctx, order.Shelf, []*wire.HistoryRow{{TimestampUs: now, CommitUs: now}}); err != nil {
+			return nil, err
+		}
+		s.Sections[0].Bytes = 1 << 20
+	}
+	return response, hold.Flush(ctx)
+}
+
+type shippingCluster struct {
+	*cluster
+	bucket *shippedtest.Memory
+	agent  *shippingAgent
+}
+
+func newShippingCluster(t *testing.T) shippingCluster {
+	c := shippingCluster{cluster: newCluster(t), bucket: new(shippedtest.Memory)}
+	c.store = &Store{archive.In(c.bucket), "memory"}
+	c.agent = &shippingAgent{store: shipped.In(c.store.Archive)}
+	c.agents = c.agent
+	c.term(func(m *Manager) {
+		c.check(m.decide(t.Context(), func(s *controller.Controller, now time.Duration) error {
+			_, err := s.UpdateTable(now, &wire.TableUpdate{Name: "players", RecoveryDays: new(uint32(1))})
+			return err
+		}))
+	})
+	return c
+}
+
+func (c shippingCluster) shipping(every time.Duration, f func(*Shipper)) {
+	c.term(func(m *Manager) {
+		s := NewShipper(m, every, func() int64 { return time.Now().UnixMilli() })
+		ctx, depose := context.WithCancel(c.Context())
+		var running sync.WaitGroup
+		running.Go(func() { s.Run(ctx) })
+		defer running.Wait()
+		defer depose()
+		f(s)
+	})
+}
+
+func TestTheLagStaysWithinARoundAndShowsWhatHoldsItUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		var storeDown atomic.Bool
+		c.bucket.Refuse = func(string, bool) bool { return storeDown.Load() }
+		for range 2 { // a successor goes on from the store
+			c.shipping(time.Minute, func(s *Shipper) {
+				want := func(when string, least, most time.Duration, says string) {
+					t.Helper()
+					lag, heldUp := s.Lag(), strings.Join(s.HeldUp(), "\n")
+					if lag.Behind < least || lag.Behind > most || lag.Waiting > 0 || !strings.Contains(heldUp, says) || says == "" && heldUp != "" {
+						t.Errorf("%s: %+v, and it says %q", when, lag, heldUp)
+					}
+				}
+				time.Sleep(5 * time.Second)
+				calls := c.agent.calls.Load()
+				for range 40 {
+					want("in calm", 0, time.Minute, "")
+					time.Sleep(15 * time.Second)
+				}
+				if calls = c.agent.calls.Load() - calls; calls > 11 {
+					t.Errorf("ten minutes took %d calls", calls)
+				}
+				for says, down := range map[string]*atomic.Bool{shippedtest.ErrRefused.Error(): &storeDown, "node node": &c.agent.down} {
+					down.Store(true)
+					time.Sleep(10 * time.Minute)
+					want("in trouble", 10*time.Minute, 11*time.Minute, says)
+					down.Store(false)
+					time.Sleep(70 * time.Second)
+					want("after that", 0, time.Minute, "")
+				}
+				if n := len(s.Manifest().Tables[0].Windows); n != 1 {
+					t.Errorf("there are %d windows", n)
+				}
+			})
+		}
+	})
+}
+
+// The rounds are further apart than control allows, so that days pass quickly.
+func TestNothingIsPrunedWhileAnotherClusterRestores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.shipping(5*time.Minute, func(s *Shipper) {
+			time.Sleep(time.Hour)
+			ctx, store, second := t.Context(), c.agent.store, time.Now().Unix()-1000
+			base, stretch, err := store.Start(ctx, s.Manifest().Tables[0], second)
+			c.check(err)
+			restore := func() error {
+				_, err := c.store.Manifest(ctx, base)
+				sections, unread := store.Sections(ctx, stretch, second)
+				for _, section := range sections {
+					_, missing := store.Rows(ctx, section)
+					err = errors.Join(err, missing)
+				}
+				return errors.Join(err, unread)
+			}
+			for end := time.Now().Add(40 * time.Hour); time.Now().Before(end); time.Sleep(markEvery) {
+				c.check(c.store.Announce(ctx, archive.Restore{Backup: base.Id, Job: 1}))
+			}
+			if windows := shipped.Windows(s.Manifest().Tables[0]); windows[0].Contains(second) || restore() != nil {
+				t.Fatalf("the window is %v, and a restore to %d finds: %v", windows, second, restore())
+			}
+			time.Sleep(4 * time.Hour) // that cluster has died
+			if err := restore(); !errors.Is(err, archive.ErrDamaged) {
+				t.Errorf("the files are still there: %v", err)
+			}
+		})
+	})
+}
