@@ -14,7 +14,8 @@ const (
 	sectionOverhead = 16 << 10
 )
 
-// A BasePolicy says when a table gets another base: once a restore would read more changes than items.
+// A BasePolicy says when a table gets another base: once a restore would read half as much again in changes as in items.
+// Bases are most of the objects that are written, and a restore reads changes far more quickly than it loads items.
 type BasePolicy struct {
 	LeastBytes uint64 // of changes, however small the table
 	// The time since the last lies between these. The longer lets a quiet table's old files go.
@@ -32,7 +33,7 @@ func (p BasePolicy) isDue(t *wire.ShippedTable, elapsedMs uint64) bool {
 		return w != nil && t.Making == ""
 	}
 	age := elapsedMs - w.Newest.ElapsedMs
-	return age >= p.MostMs || age >= p.LeastMs && t.UnbasedBytes >= max(uint64(w.Newest.Bytes), p.LeastBytes)
+	return age >= p.MostMs || age >= p.LeastMs && t.UnbasedBytes >= max(uint64(w.Newest.Bytes)*3/2, p.LeastBytes)
 }
 
 // A Base is one that has been sealed, and that a round has yet to link.

@@ -37,8 +37,9 @@ const serialTag, passingTable = "serial", "passing"
 
 // An owner changes tables while the catalog goes back. It counts on a change once every partition has logged that.
 type owner struct {
-	w      *world
-	copies []map[string][]byte // the first is of a cluster that has no table, and may have no node
+	w       *world
+	copies  []map[string][]byte // the first is of a cluster that has no table, and may have no node
+	keepers map[*machine]bool   // that have been seen with the escrow
 
 	serial int
 	// The latest tag that control has accepted but not yet committed or answered, the latest that it has, and the least that it may show.
@@ -50,7 +51,7 @@ type owner struct {
 }
 
 func (w *world) goBackNowAndThen() {
-	o := &owner{w: w, accepted: map[*table]int{}, asked: map[*table]int{}, bound: map[*table]int{}, opened: map[uint64]bool{}, gone: map[uint64]bool{}}
+	o := &owner{w: w, keepers: map[*machine]bool{}, accepted: map[*table]int{}, asked: map[*table]int{}, bound: map[*table]int{}, opened: map[uint64]bool{}, gone: map[uint64]bool{}}
 	o.copies, w.owner = append(o.copies, maps.Clone(w.control.catalog)), o
 	repeat := func(gap time.Duration, do func()) {
 		w.every(w.around(gap), func() bool {
@@ -80,6 +81,22 @@ func (o *owner) goBack() {
 	clear(o.asked)
 	o.w.log("control goes back to an old catalog")
 	o.w.counts["old catalogs"]++
+}
+
+// needsKeeper reports whether the loss of a machine's disk would be that of most of the escrow's. An old catalog then waits for an operator. It accepts nil.
+func (o *owner) needsKeeper(m *machine) bool {
+	if o == nil || m.disk.deposits == nil {
+		return false
+	}
+	left := 0
+	for _, other := range o.w.machines {
+		if other.disk.deposits != nil {
+			if o.keepers[other] = true; other != m {
+				left++
+			}
+		}
+	}
+	return 2*left < len(o.keepers)
 }
 
 func (o *owner) change() {
