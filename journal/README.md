@@ -74,6 +74,7 @@ wrong answers don't suffer from that. Latencies do.
 - [ring](ring.md): a log of our own, and why a crash still loses only a suffix
 - [separated-values](separated-values.md): writing each byte 8 times, not 28
 - [keeping-a-history](keeping-a-history.md): partitions' timestamps, commit times, patches, trimming by two clocks, and room
+- [shipping-histories](shipping-histories.md): rounds, cursors that partitions prove, what makes a time restorable, bases, and pruning beside a copy of the cluster
 - [history-on-disk](history-on-disk.md): a history of changes gets files of its own in the items' tree, since a deeper tree halves refills
 - [reading-streams](reading-streams.md): eras, the merge across partitions, a transaction that outlived its stream, and what greedy consumers cost
 - [background-work](background-work.md): one budget for censuses, snapshots, backups and large writes (H37)

@@ -33,7 +33,7 @@ A row has the item as its entry left it, and a patch back from each write. Two p
 
 A crowd's entry pays the ceiling by its size, and a model had said that patches would cut sign-ups from 10,700 a second to 8,000. A lone write pays nothing for its patch, though that may double its entry. The same rule now holds for a crowd's.
 
-The design had routers cut rows down to the view type, and so kept both images for all. A put that replaces 1 KB then files 2 KB for a consumer that sees only keys. Each era now says which images it needs, and any other is one byte that says that there was an item. Restores to a time will have to ask for new images.
+The design had routers cut rows down to the view type, and so kept both images for all. A put that replaces 1 KB then files 2 KB for a consumer that sees only keys. Each era now says which images it needs, and any other is one byte that says that there was an item. [Recovery](shipping-histories.md) asks for new images besides.
 
 ## Trimming
 
@@ -81,4 +81,3 @@ The simulation has no salvage, and its disks don't really fill. Tests of the sha
 - After a merge and a split at another hash, a piece's bytes of history are a guess until those rows have gone. Placement and the limit go by them.
 - Comparisons of replicas don't cover rows.
 - Ending a dispute files no record, since nobody knows which copy the last one showed.
-- Locks don't store their timestamps, which restores to a time will need.

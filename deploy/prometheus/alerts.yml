@@ -119,6 +119,13 @@ groups:
           summary: "The scheduled backup of all tables is overdue."
           runbook: docs/runbooks/alerts.md#heatsinkbackupoverdue
 
+      - alert: HeatsinkRecoveryBehind
+        expr: sum_over_time((max(heatsink_control_recovery_behind_seconds) > bool 300)[10m:1m]) >= 5
+        labels: {severity: page}
+        annotations:
+          summary: "A table's latest restorable time has fallen behind."
+          runbook: docs/runbooks/alerts.md#heatsinkrecoverybehind
+
       - alert: HeatsinkProcessDown
         expr: up{job="heatsink"} == 0
         for: 5m

@@ -400,6 +400,25 @@ tests:
       - {series: 'heatsink_control_backup_overdue{instance="a"}', values: 0x38 1 1}
     alert_rule_test: [{alertname: HeatsinkBackupOverdue, eval_time: 40m}]
 
+  - name: HeatsinkRecoveryBehind fires, through an election
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_recovery_behind_seconds{instance="a"}', values: 0+60x34 stale}
+      - {series: 'heatsink_control_recovery_behind_seconds{instance="b"}', values: _x36 0+60x6}
+    alert_rule_test:
+      - alertname: HeatsinkRecoveryBehind
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "A table's latest restorable time has fallen behind."
+              runbook: docs/runbooks/alerts.md#heatsinkrecoverybehind
+  - name: but not for a few rounds that fail
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_recovery_behind_seconds{instance="a"}', values: 60x33 120+60x6}
+    alert_rule_test: [{alertname: HeatsinkRecoveryBehind, eval_time: 40m}]
+
   - name: HeatsinkStreamFillsDisks fires
     interval: 1m
     input_series:

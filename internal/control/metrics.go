@@ -123,7 +123,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit(disputedGauge, c.DisputedPartitions)
 	emit(movesGauge, c.Moves)
 	collectRepairs(out, c)
-	emit(heldUpGauge, uint32(len(l.sets.HeldUp())))
+	emit(heldUpGauge, uint32(len(l.sets.HeldUp())+len(l.shipper.HeldUp())))
 	lag := l.shipper.Lag()
 	emit(behindGauge, uint32(lag.Behind.Seconds()))
 	emit(waitingGauge, uint32(lag.Waiting))

@@ -141,7 +141,7 @@ func describeStream(s inspect.Stream) string {
 	}
 	described := fmt.Sprintf("%s keeps %s of records for %g h, and %s", s.TableName, text(size(s.Bytes)), s.KeepHours, reads)
 	if s.CrowdedNodes > 0 {
-		described += fmt.Sprintf("; it is filling the disks of %d nodes: lower its tag %s, or add nodes", s.CrowdedNodes, wire.StreamHoursTag)
+		described += fmt.Sprintf("; it is filling the disks of %d nodes: lower its tag %s, mend the store of backups if its changes wait for that, or add nodes", s.CrowdedNodes, wire.StreamHoursTag)
 	}
 	return described
 }

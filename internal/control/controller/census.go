@@ -86,7 +86,13 @@ func (c *Census) Status(now time.Duration) *wire.ClusterStatus {
 	for _, stream := range c.streams {
 		status.StreamBytes += stream.Bytes
 	}
-	status.Streams = notableStreams(c.streams, crowdedNodes(now, s.nodes, s.tables))
+	crowded := crowdedNodes(now, s.nodes, s.tables)
+	for name := range crowded {
+		if t := s.tables.byName[name]; t != nil && t.Table.Streams.Latest() == nil { // its changes wait to be shipped
+			c.streams = append(c.streams, t.streamStatus(nil))
+		}
+	}
+	status.Streams = notableStreams(c.streams, crowded)
 	sum := s.processes.rates(now)
 	for name, partitions := range c.down {
 		sum.Leaderless(name, partitions)

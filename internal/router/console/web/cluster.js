@@ -28,7 +28,7 @@ export function showCluster({ root, signal }) {
         cluster.Waiting.map(what => notice("warn", `Waiting: ${what}`)),
         cluster.Lagging.map(lag => notice(lag.Backfilled < 1 ? "faint" : "warn", indexLink(lag), ` is ${lag.Summary}`)),
         cluster.Streams.filter(s => s.CrowdedNodes).map(s => notice("warn", "The stream of ", tableLink(s.TableName),
-          ` is filling the disks of ${count(s.CrowdedNodes)} nodes: lower its tag heatsink:stream-hours, or add nodes`)),
+          ` is filling the disks of ${count(s.CrowdedNodes)} nodes: lower its tag heatsink:stream-hours, mend the store of backups if its changes wait for that, or add nodes`)),
         cluster.Announcements.map(event => notice("faint", tableLink(event.TableName), ` is ${announced(event)}`)),
         cluster.Processes.filter(p => p.State === "waiting").map(p => notice("warn", `Waiting: ${p.Address}: ${p.Waiting}`))),
       tiles(cluster),
