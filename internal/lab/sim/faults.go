@@ -316,7 +316,7 @@ func (f *faults) fillDisk(m *machine) func() {
 }
 
 func (f *faults) swap(m *machine, d disk) func() {
-	if f.ended || f.damaged != nil && f.damaged != m || d.deposits == nil && f.w.owner.needsKeeper(m) {
+	if f.ended || f.damaged != nil && f.damaged != m || d.store != m.disk.store && f.w.owner.needsKeeper(m) {
 		return nil
 	}
 	f.damaged = m
