@@ -75,7 +75,7 @@ type vault struct {
 }
 
 func (b *Recovery) play(ctx context.Context, r *rig) error {
-	parent, err := os.MkdirTemp(b.Dir, "heatsink-bench-backups-")
+	parent, err := os.MkdirTemp("", "heatsink-bench-backups-") // not in --dir: a store is on other disks than the nodes
 	if err != nil {
 		return err
 	}
