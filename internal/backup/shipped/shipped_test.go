@@ -297,6 +297,37 @@ func TestADamagedManifestGivesWayToTheOneBefore(t *testing.T) {
 	}
 }
 
+// If two partitions merge between their answers, a transaction may commit under the home that has answered, from a lock that neither has told of.
+func TestATimeIsRestorableAtOnceOnlyIfTheTableKeptItsShape(t *testing.T) {
+	c := newCluster(map[uint64]*table{1: {days: 1}})
+	c.runDays(1)
+	halves, start := keyspace.All.Divide(2), shipped.OpenWindow(c.last.Tables[0]).ToUs
+	for i, round := range []struct {
+		right *wire.Shipment // nil for no answer
+		want  uint64         // the round whose time is then restorable
+	}{
+		{&wire.Shipment{Generation: 1}, 1},
+		{&wire.Shipment{Generation: 2}, 1},
+		{nil, 1},
+		{&wire.Shipment{Generation: 1, CutShort: true}, 1},
+		{&wire.Shipment{Generation: 2}, 4},
+		{&wire.Shipment{Generation: 1}, 6},
+	} {
+		r := shipped.NewRound(c.last, c.last.Round+1, 1, 0)
+		r.Include(1, []shipped.Partition{{Hashes: halves[0], Generation: 1}, {Hashes: halves[1], Generation: 1}})
+		for half, s := range []*wire.Shipment{{Generation: 1}, round.right} {
+			if order := r.Orders(1, halves[half])[0]; s != nil {
+				s.Last, s.ClosedUs, s.Cursors = order.Last, start+uint64(i+1+100*half), order.Command.Cursors
+				r.Take(order, s)
+			}
+		}
+		c.last = must(r.Close(ctx, c.store, nil, shipped.BasesFor(60_000)))
+		if got := shipped.OpenWindow(c.last.Tables[0]).ToUs - start; got != round.want {
+			t.Errorf("round %d makes the time of round %d restorable", i+1, got)
+		}
+	}
+}
+
 func TestThinningKeepsWhatEachSecondEndsWith(t *testing.T) {
 	var rows []*wire.HistoryRow
 	for i, commitUs := range []uint64{1, 999_999, 1_000_000, 1_000_001, 2_500_000} {
