@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -306,7 +307,8 @@ func (s *Sets) publish(ctx context.Context, set *wire.BackupSet) (err error) {
 	} else if before {
 		return s.save(ctx, set, nil)
 	}
-	if ended.List, err = s.m.store.PutMembers(ctx, set.Id, members); err != nil {
+	byName := slices.SortedFunc(slices.Values(members), func(a, b *wire.BackupSetMember) int { return cmp.Compare(a.Table, b.Table) })
+	if ended.List, err = s.m.store.PutMembers(ctx, set.Id, byName); err != nil {
 		return err
 	}
 	if err := s.m.store.PutSet(ctx, ended); err != nil {

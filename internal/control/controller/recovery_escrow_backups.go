@@ -29,7 +29,7 @@ func (c escrowContents) takeBackups(d *wire.CallsDeposit) {
 	c.sets.cuts.raise(d.Set.GetCut())
 	c.sets.update(func(r *wire.BackupSetRecord) {
 		r.Current, r.Cut, r.LastStarted = d.Set.GetCurrent(), d.Set.GetCut(), d.Set.GetLastStarted()
-		r.Failed = d.Set.GetFailed()
+		r.Failed, r.Scattered = d.Set.GetFailed(), d.Set.GetScattered()
 	})
 	c.sets.failUnfinished()
 }

@@ -139,7 +139,7 @@ func applyLoad(w store.Writer, st *wire.PartitionState, cmd *wire.LoadCommand) b
 	}
 	derived := layout{indexes: layoutOf(st).indexes} // the census will file the expiry entries
 	for e, rest, ok := item.Packed(cmd.Items).Cut(); ok; e, rest, ok = rest.Cut() {
-		replace(w, st, placeOf(st.Desc.Table, e.Hash, e.Key), derived.change(e.Key, row{}, rowOf(e.Item)))
+		replace(quoting{w, e.Item}, st, placeOf(st.Desc.Table, e.Hash, e.Key), derived.change(e.Key, row{}, rowOf(e.Item)))
 	}
 	if cmd.Dedup != nil {
 		loadRecords(w, st, cmd)
@@ -150,6 +150,20 @@ func applyLoad(w store.Writer, st *wire.PartitionState, cmd *wire.LoadCommand) b
 	st.Fence++
 	startCensus(st, censusDelayMs)
 	return true
+}
+
+// quoting is a Writer for rows that are made from an item in a log entry. It spares the disk a second copy of that (store.Quoter).
+type quoting struct {
+	store.Writer
+	item item.Item
+}
+
+func (w quoting) Set(key, value []byte) {
+	if head, ok := bytes.CutSuffix(value, w.item); ok && len(w.item) >= store.MinQuoted {
+		store.SetJoined(w.Writer, key, head, w.item)
+	} else {
+		w.Writer.Set(key, value)
+	}
 }
 
 // loadRecords keeps the records as if all their writes had just been made, since nobody knows how long ago that was.

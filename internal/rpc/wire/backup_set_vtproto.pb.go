@@ -101,6 +101,7 @@ func (m *BackupSetRecord) CloneVT() *BackupSetRecord {
 	r.Schedule = m.Schedule.CloneVT()
 	r.Cut = m.Cut
 	r.LastStarted = m.LastStarted
+	r.Scattered = m.Scattered
 	if rhs := m.OwedTombstones; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -351,6 +352,9 @@ func (this *BackupSetRecord) EqualVT(that *BackupSetRecord) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Scattered != that.Scattered {
+		return false
 	}
 	if this.Cut != that.Cut {
 		return false
@@ -789,6 +793,18 @@ func (m *BackupSetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Scattered {
+		i--
+		if m.Scattered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.OwedTombstones) > 0 {
 		for iNdEx := len(m.OwedTombstones) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OwedTombstones[iNdEx])
@@ -1150,6 +1166,9 @@ func (m *BackupSetRecord) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Scattered {
+		n += 3
 	}
 	if m.Cut != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cut))
@@ -1960,6 +1979,26 @@ func (m *BackupSetRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OwedTombstones = append(m.OwedTombstones, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scattered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scattered = bool(v != 0)
 		case 610:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
