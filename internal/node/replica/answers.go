@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"bytes"
-	"time"
-)
+import "time"
 
 const (
 	// A second follower is asked to confirm a read once the first has taken twice its usual time, and this much more.
@@ -23,7 +20,7 @@ type AnswerTimer struct {
 
 	sent    time.Duration // the one that is being timed, or else the last
 	awaited *follower     // nil once that has answered
-	context []byte
+	round   uint64
 }
 
 // usual disregards a single slow answer.
@@ -44,18 +41,18 @@ func (t *AnswerTimer) patience() time.Duration { return 2*t.usual() + secondAskA
 func (t *AnswerTimer) stale(now time.Duration) bool { return t.sent == 0 || now-t.sent >= retimeAfter }
 
 // asked takes a heartbeat that confirms reads. One that has long been awaited may have been lost, and gives way.
-func (t *AnswerTimer) asked(now time.Duration, f *follower, context []byte) {
+func (t *AnswerTimer) asked(now time.Duration, f *follower, round uint64) {
 	if t.awaited != nil && t.stale(now) {
 		t.latest, t.before, t.awaited = now-t.sent, now-t.sent, nil
 	}
 	if t.awaited == nil {
-		t.sent, t.awaited, t.context = now, f, context
+		t.sent, t.awaited, t.round = now, f, round
 	}
 }
 
-// answered takes an answer to any heartbeat.
-func (t *AnswerTimer) answered(now time.Duration, f *follower, context []byte) {
-	if t.awaited == f && bytes.Equal(t.context, context) {
+// answered takes the answer to one.
+func (t *AnswerTimer) answered(now time.Duration, f *follower, round uint64) {
+	if t.awaited == f && t.round == round {
 		t.latest, t.before, t.awaited = now-t.sent, t.latest, nil
 	}
 }

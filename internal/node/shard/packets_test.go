@@ -72,6 +72,38 @@ func TestOneFollowerConfirmsARead(t *testing.T) {
 	}
 }
 
+func TestAnAnswerOfAnEarlierTermConfirmsNoRead(t *testing.T) {
+	st, h := readingStage(t)
+	answers := map[string]*wire.PeerMessage{}
+	counting := st.drop
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		if hasType(m, raftpb.MsgHeartbeatResp) && m.GetRaft().Context != nil {
+			answers[from] = m.CloneVT()
+		}
+		return counting(from, to, m)
+	}
+	st.timeRead(1)
+	st.handOver(1, "b")
+	st.run(3 * time.Second)
+	st.handOver(1, "a")
+	st.run(time.Second)
+	h.deaf["b"], h.deaf["c"] = true, true
+	reads := make([]*ticket, 3) // so that the new term has rounds of the same numbers
+	for i := range reads {
+		reads[i] = st.send("a", get(1))
+		st.run(time.Millisecond)
+	}
+	if len(answers) == 0 {
+		t.Fatal("no follower answered the first read")
+	}
+	for from, m := range answers {
+		st.actors[from].Send("a", m)
+	}
+	if st.run(10 * time.Millisecond); reads[0].reply != nil {
+		t.Errorf("got %v", reads[0].reply)
+	}
+}
+
 func TestAPausedFollowerHoldsUpOneReadInAllPartitions(t *testing.T) {
 	hashes := []uint64{100, 200, 300, 400}
 	st, h := readingStage(t, hashes...)
