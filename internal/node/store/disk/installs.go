@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,9 +31,8 @@ const keptExtension = ".staged"
 // Pebble may queue an ingestion behind a memtable, and then records it only in its own log, which the ring has replaced.
 // So the files are kept under second names until the tree has them for good, and a replay can ingest them again.
 type installs struct {
-	engine    *Engine
-	kept      sync.Map     // the number of files kept for each that has been ingested, and may not be durable yet
-	undurable atomic.Int32 // counts those, from just before they are ingested
+	engine *Engine
+	kept   sync.Map // the number of files kept for each that has been ingested, and may not be durable yet
 }
 
 func (in *installs) stagedPath(id string, file int) string {
@@ -67,7 +65,6 @@ func (in *installs) dropDurable() {
 		in.engine.keeper.scanDurable(store.Under([]byte(receipts+id.(string))), func([]byte) {
 			in.drop(id.(string), files.(int))
 			in.kept.Delete(id)
-			in.undurable.Add(-1)
 		})
 	}
 }

@@ -38,11 +38,14 @@ func (r reader) Get(key []byte) (value []byte, ok bool) {
 		}
 	}
 	if r.snapshot == nil {
+		if r.engine.knownIDs.lacks(key) {
+			return nil, false
+		}
 		if value, ok, known := r.engine.gathered.get(key); known {
 			return value, ok
 		}
 	}
-	if store.Family(key[0]) == store.Requests {
+	if isRequest(key) {
 		return r.getUnlikely(key)
 	}
 	value, closer, err := r.tree().Get(key)
@@ -58,16 +61,7 @@ func (r reader) Get(key []byte) (value []byte, ok bool) {
 // getUnlikely is for keys that are nearly always absent. Pebble's Get ignores the filters of the
 // lowest level, where most data is, so it would read a block from the disk for every new request ID.
 func (r reader) getUnlikely(key []byte) (value []byte, ok bool) {
-	if r.snapshot == nil && r.engine.history.onlyFilesCanHave(key) {
-		if _, inFiles := r.seek(key, true); !inFiles { // if it is there, a memtable may yet delete it
-			return nil, false
-		}
-	}
-	return r.seek(key, false)
-}
-
-func (r reader) seek(key []byte, onlyFiles bool) (value []byte, ok bool) {
-	it, err := r.tree().NewIter(&pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: onlyFiles})
+	it, err := r.tree().NewIter(&pebble.IterOptions{UseL6Filters: true})
 	r.engine.check(err)
 	if ok = it.SeekPrefixGE(key); ok {
 		value = bytes.Clone(r.value(it))
