@@ -2,6 +2,7 @@ package cached
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -52,8 +53,8 @@ func TestReadsAgreeWithTheEngineWithinTheBound(t *testing.T) {
 				}
 			},
 			"": func(t *rapid.T) {
-				if entries := len(d.young) + len(d.old); entries*entryOverhead > size {
-					t.Fatalf("%d entries are kept in %d bytes", entries, size)
+				if entries, bytes := len(d.copies.places), len(slices.Concat(d.copies.chunks...)); max(entries*entryOverhead, bytes) > size {
+					t.Fatalf("%d entries, of %d bytes, are kept in %d", entries, bytes, size)
 				}
 			},
 		})
