@@ -10,7 +10,8 @@ import (
 const (
 	// entryOverhead is about what an entry takes besides its key and value: its header, and its place in the map.
 	entryOverhead = 40
-	headerSize    = 8 + 2 + 2 // the key's hash, and the lengths of the key and the value
+	headerSize    = 8 + 2 + 2 + 1 // the key's hash, the lengths of the key and the value, and whether it has been used
+	usedAt        = headerSize - 1
 	// One item may take this part of the room, so that a few large ones can't empty it.
 	largestShare = 32
 	// maxEntry keeps to items that the owner can answer with at once. Copying a larger one is work for another goroutine.
@@ -21,12 +22,13 @@ const (
 
 // copies are the items used most lately. They hold no pointers, since the collector would visit each of them several times a second.
 //
-// Entries are appended to chunks and never changed, and the oldest chunk is dropped to make room.
-// One that is used while it is in the older half is appended again, which stands in for a list by recency.
+// Entries are appended to chunks, and the oldest chunk is dropped to make room. Those of its
+// entries that have been used since are appended again, which stands in for a list by recency.
 type copies struct {
 	seed    maphash.Seed
 	places  map[uint64]place // by the key's hash. Of two keys with the same, only one is kept
 	chunks  [][]byte
+	spare   []byte // the last to be dropped
 	dropped uint32 // how many came before those
 	used    int    // of room, by all entries in the chunks
 	room    int
@@ -40,32 +42,35 @@ func newCopies(room int) copies {
 
 func (c *copies) largest() int { return min(c.room/largestShare, maxEntry) }
 
-// cutEntry decodes the first of some.
-func cutEntry(entries []byte) (hash uint64, key, value, rest []byte) {
-	le := binary.LittleEndian
-	keyEnd := headerSize + int(le.Uint16(entries[8:]))
-	end := keyEnd + int(le.Uint16(entries[10:]))
-	if end > keyEnd { // or else the item is absent
-		value = entries[keyEnd:end:end]
+// An entry is the rest of a chunk, from a header on.
+type entry []byte
+
+var le = binary.LittleEndian
+
+func (e entry) hash() uint64  { return le.Uint64(e) }
+func (e entry) key() []byte   { return e[headerSize:][:le.Uint16(e[8:])] }
+func (e entry) value() []byte { return e[headerSize+len(e.key()):][:le.Uint16(e[10:])] }
+func (e entry) size() int     { return len(e.key()) + len(e.value()) }
+
+// find returns nil if no key with that hash is kept.
+func (c *copies) find(hash uint64) entry {
+	at, kept := c.places[hash]
+	if !kept {
+		return nil
 	}
-	return le.Uint64(entries), entries[headerSize:keyEnd], value, entries[end:]
+	return c.chunks[at.chunk-c.dropped][at.offset:]
 }
 
-// get returns nil for an item that is known to be absent.
+// get returns a value that lasts until the next change, or nil for an item that is known to be absent.
 func (c *copies) get(key []byte) (value []byte, kept bool) {
-	at, kept := c.places[maphash.Bytes(c.seed, key)]
-	if !kept {
+	e := c.find(maphash.Bytes(c.seed, key))
+	if e == nil || !bytes.Equal(e.key(), key) {
 		return nil, false
 	}
-	i := int(at.chunk - c.dropped)
-	hash, found, value, _ := cutEntry(c.chunks[i][at.offset:])
-	if !bytes.Equal(found, key) {
-		return nil, false
+	if e[usedAt] = 1; len(e.value()) == 0 {
+		return nil, true
 	}
-	if i < len(c.chunks)/2 && 2*c.used > c.room {
-		c.add(hash, key, value)
-	}
-	return value, true
+	return e.value(), true
 }
 
 func (c *copies) keep(key, value []byte) { c.add(maphash.Bytes(c.seed, key), key, value) }
@@ -73,37 +78,50 @@ func (c *copies) keep(key, value []byte) { c.add(maphash.Bytes(c.seed, key), key
 // renew is keep for an item that has a copy already.
 func (c *copies) renew(key, value []byte) {
 	hash := maphash.Bytes(c.seed, key)
-	if _, kept := c.places[hash]; kept {
+	switch e := c.find(hash); {
+	case e == nil:
+	case len(e.value()) == len(value) && bytes.Equal(e.key(), key):
+		copy(e.value(), value)
+	default:
 		c.add(hash, key, value)
 	}
 }
 
 func (c *copies) add(hash uint64, key, value []byte) {
-	size := len(key) + len(value)
-	if entryOverhead+size > c.largest() {
-		delete(c.places, hash)
-		return
+	delete(c.places, hash)
+	if size := entryOverhead + len(key) + len(value); size <= c.largest() {
+		for c.used+size > c.room {
+			c.dropOldest()
+		}
+		c.append(hash, key, value)
 	}
-	for c.used += entryOverhead + size; c.used > c.room; {
-		c.dropOldest()
-	}
-	last := len(c.chunks) - 1
-	if last < 0 || cap(c.chunks[last])-len(c.chunks[last]) < headerSize+size {
-		c.chunks, last = append(c.chunks, make([]byte, 0, entriesInChunk*c.largest())), last+1
-	}
-	le, chunk := binary.LittleEndian, c.chunks[last]
-	c.places[hash] = place{c.dropped + uint32(last), uint32(len(chunk))}
-	chunk = le.AppendUint16(le.AppendUint16(le.AppendUint64(chunk, hash), uint16(len(key))), uint16(len(value)))
-	c.chunks[last] = append(append(chunk, key...), value...)
 }
 
-func (c *copies) dropOldest() {
-	for rest := c.chunks[0]; len(rest) > 0; {
-		hash, key, value, after := cutEntry(rest)
-		if c.places[hash].chunk == c.dropped {
-			delete(c.places, hash)
-		}
-		c.used, rest = c.used-entryOverhead-len(key)-len(value), after
+func (c *copies) append(hash uint64, key, value []byte) {
+	last := len(c.chunks) - 1
+	if last < 0 || cap(c.chunks[last])-len(c.chunks[last]) < headerSize+len(key)+len(value) {
+		c.chunks, c.spare, last = append(c.chunks, slices.Grow(c.spare[:0], entriesInChunk*c.largest())), nil, last+1
 	}
-	c.chunks, c.dropped = slices.Delete(c.chunks, 0, 1), c.dropped+1
+	chunk := c.chunks[last]
+	c.places[hash] = place{c.dropped + uint32(last), uint32(len(chunk))}
+	chunk = append(le.AppendUint16(le.AppendUint16(le.AppendUint64(chunk, hash), uint16(len(key))), uint16(len(value))), 0)
+	c.chunks[last] = append(append(chunk, key...), value...)
+	c.used += entryOverhead + len(key) + len(value)
+}
+
+// dropOldest frees at least a quarter of a chunk, so that no call goes through them all.
+func (c *copies) dropOldest() {
+	chunk, number := c.chunks[0], c.dropped
+	c.chunks, c.dropped = slices.Delete(c.chunks, 0, 1), number+1
+	for offset, mayKeep := 0, len(chunk)*3/4; offset < len(chunk); {
+		e := entry(chunk[offset:])
+		if at, kept := c.places[e.hash()]; kept && at == (place{number, uint32(offset)}) {
+			if delete(c.places, e.hash()); e[usedAt] != 0 && headerSize+e.size() <= mayKeep {
+				mayKeep -= headerSize + e.size()
+				c.append(e.hash(), e.key(), e.value())
+			}
+		}
+		c.used, offset = c.used-entryOverhead-e.size(), offset+headerSize+e.size()
+	}
+	c.spare = chunk
 }
