@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/node/incarnation"
 	"heatsink/internal/node/replica"
+	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
 )
@@ -31,6 +32,7 @@ type machine struct {
 	syncTime  time.Duration
 	stall     time.Duration // how long a shard may take to get round to its work
 	itemCache int
+	lacks     func(key []byte) bool // stands for its store's filter of request IDs, or is nil, so that all jobs take their time
 	fullness  wire.Fullness
 	crowded   bool // it has no room for any history
 	logLimits replica.LogLimits
@@ -55,10 +57,22 @@ func newMachine(w *world, index int) *machine {
 	m.syncTime, m.itemCache = ms, 64<<20
 	if w.extremes {
 		m.drawExtremes()
+		if index%2 == 0 {
+			m.lacks = m.lacksID
+		}
 	}
 	m.start()
 	m.backUp()
 	return m
+}
+
+// lacksID is unsure of one ID in four, by the last byte of its name.
+func (m *machine) lacksID(key []byte) bool {
+	if store.Family(key[0]) != store.Requests || key[len(key)-1]%4 == 0 {
+		return false
+	}
+	_, has := m.disk.Get(key)
+	return !has
 }
 
 // drawExtremes makes the rare common. Logs are cut hundreds of times sooner than in production, so that short outages need snapshots.

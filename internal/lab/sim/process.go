@@ -61,7 +61,7 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, Backlogs: &p.backlogs, LogLimits: m.logLimits,
-			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
+			ItemCache: m.itemCache, Lacks: m.lacks, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
 			Nodes: func() []string { return m.allNodes }, HistoryRoom: func() int64 { return w.histories.room(m) },
 			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler), Background: snapshotRate(self),
 		})

@@ -68,15 +68,66 @@ func holdingOf(g *group) holding { return holding{g, g.held, g.replica.State().D
 // lasts is false for a group that has been retired, or has yielded its data.
 func (t holding) lasts() bool { return t.g.held != nil && t == holdingOf(t.g) }
 
-// handOutJobs runs after the batch is committed, when the engine holds all that has been applied.
-func (s *server) handOutJobs() {
+// makeJobs has the queues and crowds that are ready make theirs.
+func (s *server) makeJobs() {
 	for i := 0; i < len(s.runnable); i++ { // a call that is sent back may lengthen it
 		s.runnable[i].evaluate()
 	}
-	if len(s.jobs) > 0 {
+	clear(s.runnable)
+	s.runnable = s.runnable[:0]
+}
+
+// handOutJobs runs after the batch is committed, when the engine holds all that has been applied.
+func (s *server) handOutJobs() {
+	if s.makeJobs(); len(s.jobs) > 0 {
 		s.host.cfg.Env.Run(s.jobs)
 	}
-	clear(s.runnable)
 	clear(s.jobs)
-	s.runnable, s.jobs = s.runnable[:0], s.jobs[:0]
+	s.jobs = s.jobs[:0]
 }
+
+// A lightTask may need nothing of the disk but to hear that some request IDs are new.
+type lightTask interface {
+	task
+	isLight() bool
+	// forget undoes a run.
+	forget()
+}
+
+// doJobsFromMemory does the light ones before the groups' turns. So most writes are proposed in the Flush that follows their
+// arrival, and never leave the shard's thread. It does a few hundred microseconds' worth at most, since other tables share the turn.
+func (s *server) doJobsFromMemory() {
+	const mostJobs, effort = 64, shortEffort / 4
+	if s.host.cfg.Lacks == nil || s.host.disk.Unwritten() > 0 {
+		return
+	}
+	s.makeJobs()
+	disk, left, kept := absences{lacks: s.host.cfg.Lacks}, mostJobs, 0
+	for i := 0; i < len(s.jobs); i++ { // one that finishes may add another
+		j := s.jobs[i]
+		if t, ok := j.task.(lightTask); ok && left > 0 && !j.Long && t.isLight() {
+			left, disk.missed = left-1, false
+			if t.run(&disk, effort) && !disk.missed {
+				t.finish()
+				continue
+			}
+			t.forget()
+		}
+		s.jobs[kept], kept = j, kept+1
+	}
+	clear(s.jobs[kept:])
+	s.jobs = s.jobs[:kept]
+}
+
+// absences is a store.Reader that knows only what is surely absent. Whatever is worked out once it has missed is void.
+type absences struct {
+	lacks  func(key []byte) bool
+	missed bool
+}
+
+func (a *absences) Get(key []byte) ([]byte, bool) {
+	a.missed = a.missed || !a.lacks(key)
+	return nil, false
+}
+
+func (a *absences) Scan(store.Span, bool, func(key, value []byte) bool) { a.missed = true }

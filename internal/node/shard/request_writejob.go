@@ -145,6 +145,14 @@ func (j *writeJob) run(disk store.Reader, effort int) bool {
 	return true
 }
 
+// isLight takes one item's plain writes, if its row is at hand. Steps and cuts read more.
+func (j *writeJob) isLight() bool {
+	it, isStep := &j.items[0], func(c *call) bool { return c.req.Step != nil }
+	return !j.combined && !j.together && it.item.Known && !j.basis.KeepsCut() && !slices.ContainsFunc(it.calls, isStep)
+}
+
+func (j *writeJob) forget() { j.ran = false }
+
 // An allowance is what a job may yet do.
 type allowance struct {
 	next, left int // effort: on its next write, and on all of them

@@ -96,6 +96,9 @@ func (j *inquiryJob) run(disk store.Reader, _ int) bool {
 	return true
 }
 
+func (j *inquiryJob) isLight() bool { return len(j.findings) <= maxWritesPerJob }
+func (j *inquiryJob) forget()       { j.ran = false }
+
 // finish has each leader that is to deny a write prove that it may.
 func (j *inquiryJob) finish() {
 	for _, name := range j.recorded {

@@ -17,17 +17,17 @@ func requestKey(n uint64) []byte { return store.Requests.Key(1, bits.Reverse64(n
 
 func openWithIDFilter(t *testing.T, fs vfs.FS) *Engine {
 	e := open(t, options(fs))
-	await(t, "the first filter", func() bool { return e.knownIDs.filters.Load().whole != nil })
+	await(t, "the first filter", func() bool { return e.IDs.filters.Load().whole != nil })
 	return e
 }
 
 // renewIDFilter returns once a filter that was begun after the call is in use.
 func renewIDFilter(t *testing.T, e *Engine) {
 	for range 2 {
-		old := e.knownIDs.filters.Load().whole
+		old := e.IDs.filters.Load().whole
 		old.room.Store(-1)
-		wait.Wake(e.knownIDs.full)
-		await(t, "a new filter", func() bool { return e.knownIDs.filters.Load().whole != old })
+		wait.Wake(e.IDs.full)
+		await(t, "a new filter", func() bool { return e.IDs.filters.Load().whole != old })
 	}
 }
 
@@ -51,7 +51,7 @@ func TestARequestIDIsFoundAtEveryMomentOfFlushesAndNewFilters(t *testing.T) {
 		e.put(requestKey(n), make([]byte, 1<<10))
 		written.Store(n)
 		if n%500 == 0 {
-			e.knownIDs.filters.Load().whole.room.Store(0)
+			e.IDs.filters.Load().whole.room.Store(0)
 		}
 	}
 	renewIDFilter(t, e)
@@ -74,7 +74,7 @@ func TestTheFilterOfIDsOutlastsARestartAndForgetsWhatIsDeleted(t *testing.T) {
 	defer e.Close()
 	lacking := func() (lacking int) {
 		for n := range uint64(ids) {
-			if e.knownIDs.lacks(requestKey(n)) {
+			if e.IDs.Lacks(requestKey(n)) {
 				lacking++
 			}
 		}
@@ -101,7 +101,7 @@ func TestNoFilterOfIDsIsBegunThatWouldMissThoseOfASnapshot(t *testing.T) {
 	defer e.Close()
 	data := e.Stage([]store.Span{store.Under(store.Requests.Key())})
 	e.check(data.Add(requestKey(2), make([]byte, 2*maxStagedBatch)))
-	if e.knownIDs.begin(1) != nil {
+	if e.IDs.begin(1) != nil {
 		t.Error("one was begun while the snapshot was out of sight")
 	}
 	data.Install(newState)

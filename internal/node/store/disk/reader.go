@@ -38,7 +38,7 @@ func (r reader) Get(key []byte) (value []byte, ok bool) {
 		}
 	}
 	if r.snapshot == nil {
-		if r.engine.knownIDs.lacks(key) {
+		if r.engine.IDs.Lacks(key) {
 			return nil, false
 		}
 		if value, ok, known := r.engine.gathered.get(key); known {
