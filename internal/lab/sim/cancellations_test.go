@@ -148,6 +148,27 @@ func TestATokenIsAMismatchOnOtherItemsOfItsTables(t *testing.T) {
 	})
 }
 
+func TestOfTwoTransactionsThatUseOneTokenAtOnceOneCommits(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		for round := range 20 {
+			statuses := map[wire.TransactionResult_Status]int{}
+			for i, r := range m.w.routers[:2] {
+				m.welcome(r, fmt.Sprint("order", round), []holding{{"players", fmt.Sprint(round, "-", i)}}, func(reply *wire.Reply) {
+					var result wire.TransactionResult
+					if must(result.UnmarshalVT(reply.Body)); reply.Status != wire.Reply_DONE {
+						t.Errorf("got %v", reply)
+					}
+					statuses[result.Status]++
+				})
+			}
+			m.until(func() bool { return statuses[wire.TransactionResult_COMMITTED]+statuses[wire.TransactionResult_MISMATCH] == 2 })
+			if statuses[wire.TransactionResult_COMMITTED] != 1 {
+				t.Errorf("round %d: %v", round, statuses)
+			}
+		}
+	})
+}
+
 // K21, a limit.
 func TestATokenInAnotherTableIsAnotherTransaction(t *testing.T) {
 	playMarket(t, 1000, func(m market) {

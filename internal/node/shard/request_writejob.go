@@ -379,15 +379,19 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 			if own == 0 || j.entry == nil {
 				own++
 			}
-			c.moveTo(logged)
-			c.crowdGap = j.gap
-			l.impatience.begin(c)
-			c.watch.enterWrite(l.s)
 			if it.queue.unapplied = append(it.queue.unapplied, e.Command); e.Command.Lock != nil || e.Command.Unlock {
 				it.queue.locking++
 			}
 			l.sweep.wrote(e.Command)
 			l.comparer.wrote(it.queue.place, e.Command)
+			if it.queue.twinIsNext(c.req) {
+				l.s.answer(c, result{l.g.name.Partition, e.Outcome})
+				continue
+			}
+			c.moveTo(logged)
+			c.crowdGap = j.gap
+			l.impatience.begin(c)
+			c.watch.enterWrite(l.s)
 			l.proposed = append(l.proposed, proposal{id: commands[own-1].Proposal, call: c, outcome: e.Outcome})
 			if e.Command.Unlock {
 				l.locks.wake(string(it.queue.place))

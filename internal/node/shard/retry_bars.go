@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"time"
 
 	"heatsink/internal/rpc/wire"
@@ -32,7 +33,7 @@ func (l *leadership) bar(c *call) {
 	r, b := l.g.replica.AsLeader(), &l.bars
 	if c.req.IsSpareRecord() {
 		ceiling := int(l.g.replica.State().Settings.Ceiling)
-		if !r.HasRoom(wire.Fullness_FULL) || b.underWay >= maxBars/2 || !b.spare.take(l.s.now, ceiling) {
+		if !r.HasRoom(wire.Fullness_FULL) || b.underWay >= maxBars/2 || !l.writes.awaitsRecord(c) && !b.spare.take(l.s.now, ceiling) { // a twin logs nothing as a rule
 			l.s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: uint32(busyRetry.Milliseconds())}, 0) // uncounted, since a claim's transaction goes on
 			return
 		}
@@ -45,6 +46,15 @@ func (l *leadership) bar(c *call) {
 	b.underWay++
 	c.among = b
 	l.writes.add(c)
+}
+
+// twinIsNext reports whether a claim that has been proposed may be answered now (routing/token.go). If its entry is voided, the twin takes its place.
+func (q *itemQueue) twinIsNext(claim *wire.Request) bool {
+	if !claim.HasTwin || !claim.IsSpareRecord() || len(q.waiting) == 0 {
+		return false
+	}
+	next := q.waiting[0].req
+	return next.IsSpareRecord() && !next.HasTwin && next.Digest == claim.Digest && bytes.Equal(next.RequestId, claim.RequestId)
 }
 
 func (r *ration) take(now time.Duration, perSecond int) bool {

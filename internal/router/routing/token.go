@@ -4,10 +4,14 @@ import (
 	"slices"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A transaction's items know its token, but another transaction under that token may have none of them. So each of its tables
 // also files the token under the token's own hash, with the digest. That goes on beside the prepares, and the decision waits for it.
+//
+// A transaction within one partition has no prepares, and would wait for two commits in turn. So it sends its claim twice. The leader answers the first
+// once it has proposed it, if the twin is next in line: no other claim can then come first, even if a split voids the entry. The client waits for the twin.
 //
 // The claim only catches a client's mistake. So it is left out where it would make a hot key's load, or another partition's fault,
 // cost others. See journal/bugs/k21-token-on-other-items-runs-again.md.
@@ -15,6 +19,9 @@ type claim struct {
 	awaited int    // tables that have yet to answer
 	taken   bool   // by another transaction
 	then    func() // what waits for it
+
+	twinAwaited bool
+	answer func() // the client's, if it waits for that
 }
 
 func (c *claim) begin(t *transaction) {
@@ -29,9 +36,39 @@ func (c *claim) begin(t *transaction) {
 			continue
 		}
 		c.awaited++
-		t.send(parts[0], probe, t.deadline, c.hear)
+		if !t.Gate.Allows(level.TwinClaims) || !inOnePartition(t.parts) {
+			t.send(parts[0], probe, t.deadline, c.hear)
+			continue
+		}
+		first := probe.CloneVT()
+		first.HasTwin, c.twinAwaited = true, true
+		t.send(parts[0], first, t.deadline, c.hear)
+		t.send(parts[0], probe, t.deadline, func(*wire.Reply) { c.endTwin() })
 	}
-	t.r.at(t.r.now+wire.ClaimPatience, c.end)
+	t.r.at(t.r.now+wire.ClaimPatience, func() {
+		c.endTwin()
+		c.end()
+	})
+}
+
+func inOnePartition(parts []*part) bool {
+	first := parts[0]
+	hashes := first.table.routes.at(first.req.Hash)
+	return !slices.ContainsFunc(parts, func(p *part) bool { return p.table != first.table || p.table.routes.at(p.req.Hash) != hashes })
+}
+
+// afterTwin answers the client once the claim is committed, or has been given up.
+func (c *claim) afterTwin(answer func()) {
+	if c.answer = answer; !c.twinAwaited {
+		c.endTwin()
+	}
+}
+
+func (c *claim) endTwin() {
+	answer := c.answer
+	if c.twinAwaited, c.answer = false, nil; answer != nil {
+		answer()
+	}
 }
 
 func (c *claim) hear(reply *wire.Reply) {

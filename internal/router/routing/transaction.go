@@ -219,8 +219,9 @@ func (t *transaction) end(reply *wire.Reply) {
 		reply = unanswered
 	}
 	t.r.capacity.leave(t.weight)
-	t.r.env.Answer(t.answer, reply)
+	answer := t.answer
 	t.answer = nil
+	t.claim.afterTwin(func() { t.r.env.Answer(answer, reply) })
 }
 
 // done returns a reply with the parts' results.

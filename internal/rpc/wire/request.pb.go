@@ -532,6 +532,7 @@ type Request struct {
 	BatchItems  uint32    `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"`         // of a batch's write: how many items the batch has. Of its read: how many it has under this key. Of a bar: it stops batches of so many or more, whatever their dates
 	BarUnpaid   bool      `protobuf:"varint,600,opt,name=bar_unpaid,json=barUnpaid,proto3" json:"bar_unpaid,omitempty"`           // no item of its call has been admitted, so no budget bounds such bars
 	BarResult   []byte    `protobuf:"bytes,601,opt,name=bar_result,json=barResult,proto3" json:"bar_result,omitempty"`            // a WriteResult that is to be recorded under the digest, in place of the bar
+	HasTwin     bool      `protobuf:"varint,95,opt,name=has_twin,json=hasTwin,proto3" json:"has_twin,omitempty"`                  // with a bar_result: its router sends an equal probe next, and waits for that too. So this one may be answered once it has been proposed
 	Digest      uint64    `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                  // with a bar: the WriteDigest of the write to bar, or its transaction's digest. If the ID's result is that write's success, the answer is WRITTEN
 	Renews      uint64    `protobuf:"fixed64,64,opt,name=renews,proto3" json:"renews,omitempty"`                                  // for a probe with a key: this attempt at a transaction is still under way, so its lock on the item isn't stale
 	ExpectsLock bool      `protobuf:"varint,341,opt,name=expects_lock,json=expectsLock,proto3" json:"expects_lock,omitempty"`     // its router has been told that it will wait for one, and has left it out of the node's window
@@ -701,6 +702,13 @@ func (x *Request) GetBarResult() []byte {
 		return x.BarResult
 	}
 	return nil
+}
+
+func (x *Request) GetHasTwin() bool {
+	if x != nil {
+		return x.HasTwin
+	}
+	return false
 }
 
 func (x *Request) GetDigest() uint64 {
@@ -1390,7 +1398,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x8b\r\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xa6\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1410,7 +1418,8 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"bar_unpaid\x18\xd8\x04 \x01(\bR\tbarUnpaid\x12\x1e\n" +
 	"\n" +
-	"bar_result\x18\xd9\x04 \x01(\fR\tbarResult\x12\x16\n" +
+	"bar_result\x18\xd9\x04 \x01(\fR\tbarResult\x12\x19\n" +
+	"\bhas_twin\x18_ \x01(\bR\ahasTwin\x12\x16\n" +
 	"\x06digest\x184 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06renews\x18@ \x01(\x06R\x06renews\x12\"\n" +
 	"\fexpects_lock\x18\xd5\x02 \x01(\bR\vexpectsLock\x12&\n" +

@@ -134,6 +134,7 @@ func (m *Request) CloneVT() *Request {
 	r.BarAnyDate = m.BarAnyDate
 	r.BatchItems = m.BatchItems
 	r.BarUnpaid = m.BarUnpaid
+	r.HasTwin = m.HasTwin
 	r.Digest = m.Digest
 	r.Renews = m.Renews
 	r.ExpectsLock = m.ExpectsLock
@@ -619,6 +620,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasTwin != that.HasTwin {
+		return false
 	}
 	if this.Client != that.Client {
 		return false
@@ -1390,6 +1394,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa5
+	}
+	if m.HasTwin {
+		i--
+		if m.HasTwin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.Leasts) > 0 {
 		var pksize4 int
@@ -2288,6 +2304,9 @@ func (m *Request) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasTwin {
+		n += 3
 	}
 	if m.Client != 0 {
 		n += 6
@@ -3971,6 +3990,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leasts", wireType)
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTwin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTwin = bool(v != 0)
 		case 100:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Client", wireType)
