@@ -12,10 +12,11 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-// Gathered writes go to the tree once they have waited so long, or take so many bytes. That keeps a drain to a few milliseconds.
+// Gathered writes go to the tree once they have waited so long, or take so many bytes. At production's rates a drain takes about a millisecond, and at the peak ten.
+// The longer they gather, the fewer versions of a busy item are inserted, flushed and compacted.
 const (
-	gatherFor   = 100 * time.Millisecond
-	gatherBytes = 1 << 20
+	gatherFor   = 250 * time.Millisecond
+	gatherBytes = 4 << 20
 )
 
 // gathered holds the writes that the ring has, and that the tree has yet to be given.
@@ -47,7 +48,7 @@ type gathering struct {
 
 // limit is lower for a small memtable. Pebble would flush that at once if a batch took half of it.
 func (g *gathered) limit() int {
-	const inMemTable = 16
+	const inMemTable = 8
 	return min(gatherBytes, int(g.engine.room.memTable/inMemTable))
 }
 
