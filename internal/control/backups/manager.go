@@ -1,6 +1,7 @@
 // Package backups is control's part in backups. It answers the calls about them (calls.go), and works
 // through the jobs that the catalog holds (jobs.go) by having partitions' leaders do the copying (cover.go).
 // A backup of all tables is a set of such jobs, started a few at a time (sets.go, set_calls.go), by a call or on a schedule (schedule.go).
+// For point-in-time recovery, it has tables' changes shipped to the same store (shipping.go).
 //
 // The catalog holds a job's progress too. After an election the new manager copies again only the segments that
 // were in hand, which is safe because files never change and loading an item twice is loading it once.
@@ -49,6 +50,8 @@ type Decide func(ctx context.Context, f func(c *controller.Controller, now time.
 
 // A Manager looks after backups for one term of the elected control process. It is safe for concurrent use.
 type Manager struct {
+	Pasts Pasts
+
 	store  *Store
 	decide Decide
 	dial   func(address string) (wire.BackupAgentClient, error)
@@ -81,10 +84,12 @@ func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
 
 // NewManager returns a manager. Without a store it only says that there is none.
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
-	return &Manager{
+	m := &Manager{
 		store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1),
 		running: map[uint64]*run{}, starting: map[backupKey]int{}, marks: map[string]*ownMark{}, notices: map[archive.Restore]seenMark{},
 	}
+	m.Pasts.m = m
+	return m
 }
 
 // Run keeps one goroutine on each job, until the term ends.

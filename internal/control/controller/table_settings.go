@@ -61,9 +61,11 @@ func invalid(format string, args ...any) error {
 
 // settings returns what the table's nodes must act on.
 func (p Policy) settings(t *wire.Table) *wire.Settings {
+	budgets := p.budgets(t.Billing)
 	return &wire.Settings{
-		ReadBudget:    cmp.Or(t.Billing.ReadUnits, p.DefaultBudget),
-		WriteBudget:   cmp.Or(t.Billing.WriteUnits, p.DefaultBudget),
+		ReadBudget:    budgets.Reads,
+		WriteBudget:   budgets.Writes,
+		Warm:          warmth(t.Billing),
 		Ceiling:       p.Ceiling,
 		ReshapeOff:    t.Tags[reshapeTag] == "off",
 		ShareReads:    t.Tags[shareReadsTag] == "on",
@@ -96,8 +98,8 @@ func (p Policy) check(t *wire.Table) error {
 		return invalid("a table needs a partition key")
 	case b == nil || !b.PayPerRequest && (b.ReadUnits == 0 || b.WriteUnits == 0):
 		return invalid("a PROVISIONED table needs ReadCapacityUnits and WriteCapacityUnits of at least 1")
-	case max(b.ReadUnits, b.WriteUnits) > maxBudget:
-		return status.Errorf(codes.ResourceExhausted, "a budget may be at most %d units a second", maxBudget)
+	case max(b.ReadUnits, b.WriteUnits, b.Warm.GetReads(), b.Warm.GetWrites()) > maxBudget:
+		return status.Errorf(codes.ResourceExhausted, "a budget or a warm throughput may be at most %d units a second", maxBudget)
 	case max(importTags(t), len(t.Tags)-importTags(t)) > maxTags: // an import's leave room for all that its source has
 		return invalid("a table may have at most %d tags", maxTags)
 	}
@@ -108,9 +110,13 @@ func (p Policy) check(t *wire.Table) error {
 	}
 	settings := p.settings(t)
 	if needed := split.InitialPartitions(settings, 1); needed > MaxPartitions && (!settings.ReshapeOff || t.Tags[partitionsTag] == "") {
+		what, units := "budgets", p.budgets(t.Billing)
+		if settings.Warm != nil {
+			what, units = "warm throughputs", settings.Warm
+		}
 		return status.Errorf(codes.ResourceExhausted,
-			"budgets of %d reads and %d writes a second need %d partitions at a ceiling of %d, and the limit is %d: lower them, or raise control's --ceiling",
-			settings.ReadBudget, settings.WriteBudget, needed, p.Ceiling, MaxPartitions)
+			"%s of %d reads and %d writes a second need %d partitions at a ceiling of %d, and the limit is %d: lower them, or raise control's --ceiling",
+			what, units.Reads, units.Writes, needed, p.Ceiling, MaxPartitions)
 	}
 	return checkIndexes(t)
 }
@@ -152,6 +158,18 @@ func requireForImport(now time.Duration, levels *Levels, t *wire.Table) error {
 	return levels.Require(now, level.Imports)
 }
 
+// requireForEncryption keeps a table from claiming an encryption that nobody has said is there.
+func (p Policy) requireForEncryption(now time.Duration, levels *Levels, asked bool) error {
+	switch {
+	case !asked:
+		return nil
+	case !p.EncryptedAtRest:
+		return invalid("Heatsink doesn't encrypt data itself. It accepts SSESpecification once an operator has encrypted the disks and the store of backups, " +
+			"and declared that with control's --encrypted-at-rest")
+	}
+	return levels.Require(now, level.Encryption)
+}
+
 // initialPartitions is for a table that has passed check.
 func initialPartitions(t *wire.Table, settings *wire.Settings, bytes int64) int {
 	// A table that is about to be filled starts with room to grow, or its first nodes would take all of it before it had split.
@@ -185,6 +203,9 @@ func apply(update *wire.TableUpdate, meta *wire.Table) {
 	// entry.
 	if update.DeletionProtection != nil {
 		meta.DeletionProtection = *update.DeletionProtection
+	}
+	if update.Encrypted != nil {
+		meta.Encrypted = *update.Encrypted
 	}
 	if meta.Tags == nil {
 		meta.Tags = map[string]string{}

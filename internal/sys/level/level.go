@@ -46,6 +46,9 @@ const (
 
 	PointInTime Level = 5 // a table's history can be shipped to the store of backups, and restored from there
 
+	Encryption Level = 5 // a table records that its owner asked for encryption at rest
+	Warmth     Level = 5 // tables have a warm throughput, and on-demand ones have partitions for nothing else but their load
+
 	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
 	BasedDeposits Level = 5 // a large deposit is a base and a difference
 
@@ -90,10 +93,18 @@ var introduced = map[Level][]string{
 		"ClusterStatus.streams", "ClusterStatus.stream_bytes", "MemberReport.stream_lags_ms",
 
 		// Shipping histories.
-		"Table.recovery_days", "TableUpdate.recovery_days", "BackupSegment.clock_us", "BackupSegment.latest_us",
+		"Table.recovery_days", "TableUpdate.recovery_days", "BackupSegment.clock_us", "BackupSegment.latest_us", "Command.ship", "Lock.timestamp_us",
 
 		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"Request.client", "Request.back_to_back",
+
+		"Table.encrypted", "TableUpdate.encrypted", "RestoreRequest.encrypted",
+
+		// Warm throughput.
+		"Billing.warm", "Settings.warm", "Throughput.reads", "Throughput.writes", "Table.warming", "IndexState.warming",
+
+		// Half-price reads need none either: a leader of release 0.4 charges the whole price, which keeps every bound.
+		"Request.half_price",
 
 		// The escrow. A report's field needs no gate, since nothing of it is stored.
 		"Deposits.renewed_in", "EscrowRecord.complete_founding", "NodeReport.first_boot", "Deposit.base_id", "Deposit.base",
