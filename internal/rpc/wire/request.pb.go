@@ -538,6 +538,7 @@ type Request struct {
 	ExpectsLock bool      `protobuf:"varint,341,opt,name=expects_lock,json=expectsLock,proto3" json:"expects_lock,omitempty"`     // its router has been told that it will wait for one, and has left it out of the node's window
 	Step        *Step     `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                       // if it is a part of a transaction
 	Strong      bool      `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                    // reads only
+	HalfPrice   bool      `protobuf:"varint,111,opt,name=half_price,json=halfPrice,proto3" json:"half_price,omitempty"`           // its client asked for an eventually consistent read, even if it is carried out as a strong one. See BudgetPrice
 	Units       uint32    `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                      // the least that it can cost
 	Generation  uint64    `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                           // of the router's descriptor; if it is old, the reply corrects it
 	TimeoutMs   uint32    `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`            // how long the router will still wait
@@ -742,6 +743,13 @@ func (x *Request) GetStep() *Step {
 func (x *Request) GetStrong() bool {
 	if x != nil {
 		return x.Strong
+	}
+	return false
+}
+
+func (x *Request) GetHalfPrice() bool {
+	if x != nil {
+		return x.HalfPrice
 	}
 	return false
 }
@@ -1398,7 +1406,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xa6\r\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc5\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1424,7 +1432,9 @@ const file_request_proto_rawDesc = "" +
 	"\x06renews\x18@ \x01(\x06R\x06renews\x12\"\n" +
 	"\fexpects_lock\x18\xd5\x02 \x01(\bR\vexpectsLock\x12&\n" +
 	"\x04step\x18\xd4\x02 \x01(\v2\x11.heatsink.v1.StepR\x04step\x12\x16\n" +
-	"\x06strong\x18\b \x01(\bR\x06strong\x12\x14\n" +
+	"\x06strong\x18\b \x01(\bR\x06strong\x12\x1d\n" +
+	"\n" +
+	"half_price\x18o \x01(\bR\thalfPrice\x12\x14\n" +
 	"\x05units\x18\t \x01(\rR\x05units\x12\x1e\n" +
 	"\n" +
 	"generation\x18\n" +

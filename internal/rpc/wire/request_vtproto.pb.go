@@ -140,6 +140,7 @@ func (m *Request) CloneVT() *Request {
 	r.ExpectsLock = m.ExpectsLock
 	r.Step = m.Step.CloneVT()
 	r.Strong = m.Strong
+	r.HalfPrice = m.HalfPrice
 	r.Units = m.Units
 	r.Generation = m.Generation
 	r.TimeoutMs = m.TimeoutMs
@@ -631,6 +632,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.MayRepeat != that.MayRepeat {
+		return false
+	}
+	if this.HalfPrice != that.HalfPrice {
 		return false
 	}
 	if this.PageStep != that.PageStep {
@@ -1362,6 +1366,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.HalfPrice {
+		i--
+		if m.HalfPrice {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.MayRepeat {
 		i--
@@ -2315,6 +2331,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 3
 	}
 	if m.MayRepeat {
+		n += 3
+	}
+	if m.HalfPrice {
 		n += 3
 	}
 	if m.PageStep != 0 {
@@ -4060,6 +4079,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HalfPrice", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HalfPrice = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PageStep", wireType)
