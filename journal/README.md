@@ -147,6 +147,7 @@ wrong answers don't suffer from that. Latencies do.
 - [naps](naps.md): why threads that wait in the kernel had slowed a storm of retries, and their return
 - [huge-pages](huge-pages.md): collapsing memory afterwards, so that no request waits for the kernel to compact it
 - [gathered-writes](gathered-writes.md): an ordered layer before Pebble, the smaller savings on nodes, and where the time still goes
+- [a-third-off-the-nodes](a-third-off-the-nodes.md), [reads-outside-raft](reads-outside-raft.md): a filter of all request IDs, a cache without pointers, and why production's shape gained so little
 - [cheaper-nodes](cheaper-nodes.md): threads that nap in the kernel, what else was tried, and a slow machine that starved its own requests
 - [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
 - [busy-control](busy-control.md): one snapshot for starting routers, a leader that load doesn't depose, and a status that counts only what has changed

@@ -112,7 +112,7 @@ func (c *copies) append(hash uint64, key, value []byte) {
 // dropOldest frees at least a quarter of a chunk, so that no call goes through them all.
 func (c *copies) dropOldest() {
 	chunk, number := c.chunks[0], c.dropped
-	c.chunks, c.dropped = slices.Delete(c.chunks, 0, 1), number+1
+	c.chunks[0], c.chunks, c.dropped = nil, c.chunks[1:], number+1
 	for offset, mayKeep := 0, len(chunk)*3/4; offset < len(chunk); {
 		e := entry(chunk[offset:])
 		if at, kept := c.places[e.hash()]; kept && at == (place{number, uint32(offset)}) {
