@@ -32,6 +32,7 @@ const (
 	Comparisons   Level = 5 // replicas compare their items, and dispute those that differ
 	RestoredIDs   Level = 5 // a restored table knows that it has all its request IDs
 	KeptSets      Level = 5 // a backup set records how long it is kept
+	ScatteredSets Level = 5 // it copies its tables in an order that keeps every node busy
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
 	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
 
@@ -116,7 +117,7 @@ var introduced = map[Level][]string{
 		"Backup.point", "RestoreRequest.point", "Restore.point", "LoadRequest.fold", "LoadResult.later_segments", "LoadCommand.ids",
 
 		// Backups.
-		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed",
+		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed", "BackupSetRecord.scattered",
 	},
 }
 
