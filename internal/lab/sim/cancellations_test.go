@@ -161,7 +161,9 @@ func TestOfTwoTransactionsThatUseOneTokenAtOnceOneCommits(t *testing.T) {
 					statuses[result.Status]++
 				})
 			}
-			m.until(func() bool { return statuses[wire.TransactionResult_COMMITTED]+statuses[wire.TransactionResult_MISMATCH] == 2 })
+			m.until(func() bool {
+				return statuses[wire.TransactionResult_COMMITTED]+statuses[wire.TransactionResult_MISMATCH] == 2
+			})
 			if statuses[wire.TransactionResult_COMMITTED] != 1 {
 				t.Errorf("round %d: %v", round, statuses)
 			}
