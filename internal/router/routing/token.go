@@ -21,7 +21,7 @@ type claim struct {
 	then    func() // what waits for it
 
 	twinAwaited bool
-	answer func() // the client's, if it waits for that
+	answer      func() // the client's, if it waits for that
 }
 
 func (c *claim) begin(t *transaction) {

@@ -41,7 +41,7 @@ const (
 	SpentGraces   Level = 5 // the catalog records that a dead node has had its grace
 	SpreadRefills Level = 5 // another node can take over a replica that waits to be refilled
 	Reservations  Level = 5 // a transaction's hot item is admitted before its other items are locked
-	TwinClaims Level = 5 // a transaction within one partition is decided while its token's claim commits
+	TwinClaims    Level = 5 // a transaction within one partition is decided while its token's claim commits
 
 	History Level = 5 // partitions give their changes timestamps, and can keep a history of them
 
