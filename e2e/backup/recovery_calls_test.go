@@ -91,6 +91,14 @@ func TestTheCallsOfRecoveryAnswerAsDynamoDBsDo(t *testing.T) {
 		t.Error("the copy has recovery on, or a base is listed as a backup")
 	}
 
+	if out := s.command("restore-all", "--at", "latest", "--suffix=-again"); !strings.Contains(out, "no history of them: earlier, latest.") {
+		t.Errorf("it doesn't name the tables without recovery:\n%s", out)
+	}
+	s.holds("players-again", after)
+	if out, err := s.tryCommand("restore-all", "--at", "latest", "--tables", "players,plyers", "--dry-run"); err == nil || !strings.Contains(out, "plyers: no such table") {
+		t.Errorf("a table that it is told to restore, and can't, leads to %v:\n%s", err, out)
+	}
+
 	_, err = s.setRecovery("players", false)
 	check(t, err)
 	s.fails("PointInTimeRecoveryUnavailableException")(s.restoreTo(good, "players", "copy"))

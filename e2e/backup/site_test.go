@@ -100,13 +100,18 @@ func (s site) fails(want string) func(any, error) {
 // command runs one of the operator's, and returns what it printed.
 func (s site) command(args ...string) string {
 	s.t.Helper()
-	cmd := exec.CommandContext(s.ctx, clustertest.Binary(s.t), append(args, "--cluster", cluster.ManifestName)...)
-	cmd.Dir = s.Dir()
-	out, err := cmd.CombinedOutput()
+	out, err := s.tryCommand(args...)
 	if err != nil {
 		s.t.Fatalf("%v: %s", err, out)
 	}
-	return string(out)
+	return out
+}
+
+func (s site) tryCommand(args ...string) (string, error) {
+	cmd := exec.CommandContext(s.ctx, clustertest.Binary(s.t), append(args, "--cluster", cluster.ManifestName)...)
+	cmd.Dir = s.Dir()
+	out, err := cmd.CombinedOutput()
+	return string(out), err
 }
 
 func (s site) await(what string, done func() bool) {

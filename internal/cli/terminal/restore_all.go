@@ -106,9 +106,6 @@ func (c *RestoreAll) planSet(ctx context.Context) (*restorePlan, error) {
 			})
 		}
 	}
-	if len(c.Tables) > 0 && len(plan.tables)+len(plan.missing) == 0 {
-		return nil, errors.New("none of the set's tables matches --tables")
-	}
 	return plan, nil
 }
 
@@ -124,6 +121,14 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 	plan, err := makePlan(ctx)
 	if err != nil {
 		return err
+	}
+	for _, pattern := range c.Tables {
+		matches := func(table tableRestore) bool {
+			return (&wire.AccessKey{Tables: []string{pattern}}).Covers(strings.TrimSuffix(table.name, c.Suffix))
+		}
+		if !slices.ContainsFunc(plan.tables, matches) && plan.missing[pattern] == nil {
+			plan.missing[pattern] = fmt.Errorf("no such table can be restored %s", plan.source)
+		}
 	}
 	tally := &restoreTally{all: len(plan.tables), progress: rate.Sometimes{Interval: progressEvery}}
 	for _, table := range slices.Sorted(maps.Keys(plan.missing)) {

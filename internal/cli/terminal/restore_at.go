@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"heatsink/internal/cli/client"
 	"heatsink/internal/rpc/wire"
 )
@@ -24,31 +26,68 @@ func (c *RestoreAll) planTime(ctx context.Context) (*restorePlan, error) {
 			return nil, fmt.Errorf(`--at takes "latest", or a time with its zone, such as %s`, time.Now().Format(time.RFC3339))
 		}
 	}
-	all, err := c.allTimelines(ctx)
+	timelines, at, err := c.findSecond(ctx, at)
 	if err != nil {
 		return nil, err
 	}
-	timelines, err := ofOneCluster(slices.DeleteFunc(all, func(t timeline) bool { return !c.selects(t) }), at)
+	present, err := c.tableNames(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if at == 0 {
-		if at, err = latestOfAll(timelines); err != nil {
-			return nil, err
-		}
 	}
 	plan := planSecond(timelines, at, c.Suffix)
 	if !timelines[0].Own {
 		plan.source += ", as cluster " + timelines[0].Cluster + " had them"
+	} else if len(c.Tag) == 0 { // the tags of the others aren't known
+		c.noteUnprotected(plan, present, timelines)
 	}
 	if c.At == "latest" && !c.DryRun {
 		plan.again = "The same command with --at " + at.String()
-		if err := c.checkNamesAreFree(ctx, plan); err != nil {
+		if err := c.checkNamesAreFree(ctx, plan, present); err != nil {
 			return nil, err
 		}
 		fmt.Fprintf(os.Stderr, "Restoring %d tables %s.\n", len(plan.tables), plan.source)
 	}
 	return plan, nil
+}
+
+// catchUp is how long "latest" waits for the tables to reach a second that all of them can be restored to.
+const catchUp = 3 * time.Minute
+
+// findSecond returns the chosen timelines, and the second that is meant. A time of zero is the latest.
+func (c *RestoreAll) findSecond(ctx context.Context, wanted second) ([]timeline, second, error) {
+	for began, notice := time.Now(), (&rate.Sometimes{First: 1}); ; {
+		all, err := c.allTimelines(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		timelines, err := ofOneCluster(slices.DeleteFunc(all, func(t timeline) bool { return !c.selects(t) }), wanted)
+		if err != nil || wanted != 0 {
+			return timelines, wanted, err
+		}
+		at, err := latestOfAll(timelines)
+		newer := slices.IndexFunc(timelines, func(t timeline) bool { return t.Own && !t.Ended && t.latest() > at && !t.holds(at) })
+		if err != nil || newer < 0 || time.Since(began) > catchUp {
+			return timelines, at, err
+		}
+		notice.Do(func() {
+			fmt.Fprintf(os.Stderr, "Waiting until the other tables can be restored to a time that %s can.\n", harmless(timelines[newer].TableName))
+		})
+		if err := sleep(ctx, progressEvery); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
+// noteUnprotected names the tables that the operator may expect to be among those that are restored.
+func (c *RestoreAll) noteUnprotected(plan *restorePlan, present []string, timelines []timeline) {
+	known := map[string]bool{}
+	for _, t := range timelines {
+		known[t.TableName], known[t.TableName+c.Suffix] = true, true
+	}
+	if names := slices.DeleteFunc(slices.Clone(present), func(name string) bool { return known[name] || !c.wants(name) }); len(names) > 0 {
+		plan.answer["WithoutRecovery"] = names
+		fmt.Fprintf(os.Stderr, "These are left out, since the store has no history of them: %s.\n", someOf(names))
+	}
 }
 
 func (c *RestoreAll) selects(t timeline) bool {
@@ -81,7 +120,7 @@ func ofOneCluster(timelines []timeline, at second) ([]timeline, error) {
 	}
 	switch {
 	case len(timelines) == 0:
-		return nil, errors.New("the store has no history of any such table. Point-in-time recovery must have been on, with the same --backups")
+		return nil, errors.New("the store has no history of any such table. Point-in-time recovery must have been on for some seconds, with the same --backups")
 	case newest == 0:
 		return nil, errors.New("no time can be restored yet, since the tables' first copies are still being made")
 	case len(able) == 0:
@@ -145,24 +184,28 @@ func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
 }
 
 // checkNamesAreFree keeps a second run with "latest" from finishing the first's work at a later second, which would split transactions.
-func (c *RestoreAll) checkNamesAreFree(ctx context.Context, plan *restorePlan) error {
-	wanted := map[string]bool{}
+func (c *RestoreAll) checkNamesAreFree(ctx context.Context, plan *restorePlan, present []string) error {
 	for _, table := range plan.tables {
-		wanted[table.name] = true
+		if _, taken := slices.BinarySearch(present, table.name); taken {
+			return c.explainTaken(ctx, table.name)
+		}
 	}
+	return nil
+}
+
+// tableNames returns them in order.
+func (c *RestoreAll) tableNames(ctx context.Context) (names []string, _ error) {
 	for in := (object{}); ; {
 		var page struct {
 			TableNames             []string
 			LastEvaluatedTableName string
 		}
 		if err := c.client.Insist(ctx, client.Dynamo+"ListTables", in, &page); err != nil {
-			return c.advise(err)
+			return nil, c.advise(err)
 		}
-		if i := slices.IndexFunc(page.TableNames, func(name string) bool { return wanted[name] }); i >= 0 {
-			return c.explainTaken(ctx, page.TableNames[i])
-		}
+		names = append(names, page.TableNames...)
 		if in["ExclusiveStartTableName"] = page.LastEvaluatedTableName; page.LastEvaluatedTableName == "" {
-			return nil
+			return names, nil
 		}
 	}
 }
