@@ -10,6 +10,10 @@ func TestNoRetryTakesEffectAgainAfterARestoreToATime(t *testing.T) {
 	play(t, "recovery/retries_across_a_restore.py")
 }
 
+func TestNoLongerClocksThatWereAheadHideWrites(t *testing.T) {
+	replay(t, "recovery/clocks_that_were_ahead_hide_writes.py")
+}
+
 // These have found no wrong restore, and e2e/backup checks restores through faults on every run.
 func TestRestoresToATimeHoldForAnOutsideChecker(t *testing.T) {
 	knownbug.OnlyWhenExploring(t)

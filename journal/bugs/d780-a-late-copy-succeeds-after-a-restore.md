@@ -20,4 +20,4 @@ Such rows lie in an era of their own. That makes one home's runs interleave in t
 
 It costs a row of about 100 bytes for each such write, or for each entry of combined ones.
 
-**Tests.** The script runs as `TestNoRetryTakesEffectAgainAfterARestoreToATime`.
+**Tests.** The script runs as `TestNoRetryTakesEffectAgainAfterARestoreToATime`. `TestWritesThatChangeNothingShipTheirIDsUnseenByStreams` ships such rows among others, in small batches.

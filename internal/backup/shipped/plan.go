@@ -29,11 +29,14 @@ func windowOf(w *wire.RecoveryWindow) Window {
 // They overlap only if the table's clock fell when it was salvaged. It accepts nil.
 func Windows(t *wire.ShippedTable) (windows []Window) {
 	for _, stored := range t.GetWindows() {
-		if w := windowOf(stored); w.From <= w.To {
-			windows = append(windows, w)
+		left := windowOf(stored)
+		for _, m := range stored.Misdatings {
+			windows = append(windows, Window{left.From, min(left.To, int64(m.FromUs/1e6))})
+			left.From = max(left.From, secondAfter(m))
 		}
+		windows = append(windows, left)
 	}
-	return windows
+	return slices.DeleteFunc(windows, func(w Window) bool { return w.From > w.To })
 }
 
 // ErrNotRestorable says that a time is in none of a table's windows.

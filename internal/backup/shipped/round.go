@@ -235,6 +235,7 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 		w = &wire.RecoveryWindow{Began: r.next.Round, Oldest: &wire.BaseMark{FirstRound: r.next.Round}}
 		p.Windows = append(p.Windows, w)
 	}
+	noteMisdatings(w, p.Cursors, p.shipments, r.next.ElapsedMs)
 	var cursors keyspace.Map[*wire.ShippingCursor]
 	for _, c := range p.Cursors {
 		cursors.Set(c.Range(), c)

@@ -423,7 +423,8 @@ func (s *Shipper) Lag() (lag Lag) {
 			continue
 		}
 		w := shipped.OpenWindow(t)
-		if behind := time.Duration(max(date-int64(w.ToUs/1000), elapsedMs-int64(w.ElapsedMs))) * time.Millisecond; behind > lag.Behind {
+		toUs := cmp.Or(shipped.Misdated(t).GetFromUs(), w.ToUs)
+		if behind := time.Duration(max(date-int64(toUs/1000), elapsedMs-int64(w.ElapsedMs))) * time.Millisecond; behind > lag.Behind {
 			lag.Behind, lag.Table = behind, t.Table.Name
 		}
 		lag.Waiting = max(lag.Waiting-1, 0)
@@ -438,6 +439,13 @@ func (s *Shipper) HeldUp() (problems []string) {
 	defer s.mu.Unlock()
 	if s.problem != "" && time.Since(s.soundAt) > 2*s.every {
 		problems = append(problems, fmt.Sprintf("shipping changes for point-in-time recovery, %v behind: %s", lag.Behind.Round(time.Second), s.problem))
+	}
+	for _, t := range s.Manifest().GetTables() {
+		if m := shipped.Misdated(t); m != nil { // one table is named, since as a rule many are
+			problems = append(problems, fmt.Sprintf("point-in-time recovery of tables such as %s, until %s: nodes' clocks were once that far ahead, and writes are still dated so. Use backups meanwhile",
+				t.Table.Name, time.UnixMicro(int64(m.ToUs)).UTC().Format(time.RFC3339)))
+			break
+		}
 	}
 	return append(problems, s.bases.heldUp()...)
 }

@@ -52,7 +52,7 @@ func (rw *restoreWatch) closed(last, next *wire.ShippingManifest) {
 		if was.GetBases() > 0 && (now.GetToUs() < was.ToUs || now.FromUs > was.FromUs && now.Oldest.ElapsedMs+uint64(t.Table.GetRecoveryDays())*dayMs > next.ElapsedMs) {
 			w.breach(RestorableStays, "the window of %s was %v, and is %v", t.Table.Name, was, now)
 		}
-		if rw.claims = append(rw.claims, t); !shipped.Restorable(t) {
+		if rw.claims = append(rw.claims, t); !shipped.Restorable(t) || len(shipped.Windows(t)) == 0 {
 			continue
 		}
 		window := shipped.Windows(t)[0]

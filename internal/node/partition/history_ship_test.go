@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -150,6 +152,38 @@ func TestABacklogIsShippedOnceThroughSplitsAndMerges(t *testing.T) {
 		}
 	}
 	s.want(t, 0)
+}
+
+func TestWritesThatChangeNothingShipTheirIDsUnseenByStreams(t *testing.T) {
+	const each = 20
+	s := shippedTable(&wire.HistorySettings{Era: 1, KeepS: 960, Shards: 1})
+	for i := range each {
+		s.t.crowd(increment(keyOf(0, 0)).as(fmt.Sprint(i)))
+		s.t.crowd(remove(keyOf(1, 0)).as(fmt.Sprint(i)))
+	}
+	p := s.t.parts[0]
+	page, _ := BeginHistoryPage(p.state, 0, &wire.HistoryRead{Era: 1, LastHash: math.MaxUint64, MaxRecords: 1000})
+	if page.Read(p.disk); len(page.result.Rows) != each {
+		t.Errorf("a stream has %d rows", len(page.result.Rows))
+	}
+	ids, keyless := map[[nameBytes]byte]int{}, 0
+	for len(ids) < 2*each {
+		rows, _ := s.round(200, 1)
+		if len(rows) == 0 || len(rows) > each/2 {
+			t.Fatalf("after %d IDs, a small batch has %d rows", len(ids), len(rows))
+		}
+		for _, row := range rows {
+			keyless += 1 - min(len(row.Key), 1)
+			for r := range recordsInIDs(row.Hash, row.Ids) {
+				ids[r.name]++
+			}
+		}
+	}
+	s.want(t, 0)
+	s.want(t, 0)
+	if s.t.wait(time.Hour); keyless != each || slices.Max(slices.Collect(maps.Values(ids))) > 1 || s.rowsKept() != 0 {
+		t.Errorf("%d rows had no key, %d are kept, and the IDs are %v", keyless, s.rowsKept(), ids)
+	}
 }
 
 func TestAWindowEndsIfItsHistoryIsNotThePartitions(t *testing.T) {

@@ -42,6 +42,7 @@ func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partit
 			lockedUs = min(lockedUs, lock.TimestampUs)
 		}
 		cargo := partition.NewCargo(g.replica.State(), order, lockedUs)
+		cargo.Misdating = misdatingOf(s.host, g.applied(), g.replica.State().TimestampUs)
 		if !cargo.HasRows() {
 			done(cargo, nil)
 			return

@@ -187,6 +187,23 @@ func TestRecordsHaveTheRightDateAfterEveryMachineHasBeenOffForAWeek(t *testing.T
 	}
 }
 
+func TestAPartitionTellsWhenItsClockLeadsTheDate(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.keepHistory(time.Hour, 0)
+	a, now := st.actors["a"], st.now.Milliseconds()
+	for _, c := range []struct {
+		wall int64
+		lead time.Duration
+		told bool
+	}{{now, time.Hour, true}, {now, time.Minute, false}, {1, time.Hour, false}} { // the last is surely slow
+		a.clocks = map[string]int64{"a": c.wall, "b": c.wall, "c": c.wall}
+		m := misdatingOf(a.shard.host, st.holder("a", 0).applied(), uint64(1000*now+c.lead.Microseconds()))
+		if m != nil != c.told {
+			t.Errorf("with %+v it tells %v", c, m)
+		}
+	}
+}
+
 func TestAWriteIsNotDatedEarlyBecauseTheOthersReportsCameLate(t *testing.T) {
 	const wall = 1_000_000
 	for lag, want := range map[int64]int64{500: wall, 60_000: wall - 60_000} { // the second is no delay: the leader's clock is fast

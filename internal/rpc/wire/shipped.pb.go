@@ -355,15 +355,17 @@ func (x *ShippedTable) GetBehind() bool {
 
 // A RecoveryWindow is a stretch of a table's history without a gap. Its times are commit times, in microseconds since 1970.
 type RecoveryWindow struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	FromUs    uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`      // its oldest base's; zero until it has one
-	ToUs      uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`            // all changes that were committed up to this have been shipped. It may be less than from_us
-	Last      *StoredPart            `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                         // its latest ShippedLink
-	LastBase  *StoredPart            `protobuf:"bytes,4,opt,name=last_base,json=lastBase,proto3" json:"last_base,omitempty"` // the latest that has a base
-	Bases     uint32                 `protobuf:"varint,5,opt,name=bases,proto3" json:"bases,omitempty"`                      // how many of those are kept, counting back from that
-	Links     uint64                 `protobuf:"varint,10,opt,name=links,proto3" json:"links,omitempty"`                     // how many it has had
-	Milestone *StoredPart            `protobuf:"bytes,11,opt,name=milestone,proto3" json:"milestone,omitempty"`              // the latest whose number is a multiple of 64
-	Began     uint64                 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`                     // the round
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FromUs     uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`         // its oldest base's; zero until it has one
+	ToUs       uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`               // all changes that were committed up to this have been shipped. It may be less than from_us
+	Last       *StoredPart            `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                            // its latest ShippedLink
+	LastBase   *StoredPart            `protobuf:"bytes,4,opt,name=last_base,json=lastBase,proto3" json:"last_base,omitempty"`    // the latest that has a base
+	Bases      uint32                 `protobuf:"varint,5,opt,name=bases,proto3" json:"bases,omitempty"`                         // how many of those are kept, counting back from that
+	Links      uint64                 `protobuf:"varint,10,opt,name=links,proto3" json:"links,omitempty"`                        // how many it has had
+	Milestone  *StoredPart            `protobuf:"bytes,11,opt,name=milestone,proto3" json:"milestone,omitempty"`                 // the latest whose number is a multiple of 64
+	Began      uint64                 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`                        // the round
+	Misdatings []*Misdating           `protobuf:"bytes,780,rep,name=misdatings,proto3" json:"misdatings,omitempty"`              // in order, and apart
+	LeapedUs   uint64                 `protobuf:"varint,781,opt,name=leaped_us,json=leapedUs,proto3" json:"leaped_us,omitempty"` // how much its partitions' clocks have gained, in large steps, on the time that has been measured
 	// For pruning:
 	Oldest        *BaseMark `protobuf:"bytes,6,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Second        *BaseMark `protobuf:"bytes,7,opt,name=second,proto3" json:"second,omitempty"` // absent if it keeps only one
@@ -455,6 +457,20 @@ func (x *RecoveryWindow) GetMilestone() *StoredPart {
 func (x *RecoveryWindow) GetBegan() uint64 {
 	if x != nil {
 		return x.Began
+	}
+	return 0
+}
+
+func (x *RecoveryWindow) GetMisdatings() []*Misdating {
+	if x != nil {
+		return x.Misdatings
+	}
+	return nil
+}
+
+func (x *RecoveryWindow) GetLeapedUs() uint64 {
+	if x != nil {
+		return x.LeapedUs
 	}
 	return 0
 }
@@ -860,7 +876,7 @@ const file_shipped_proto_rawDesc = "" +
 	"\tNOT_ENDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"TURNED_OFF\x10\x01\x12\v\n" +
-	"\aDELETED\x10\x02\"\xc6\x03\n" +
+	"\aDELETED\x10\x02\"\x9d\x04\n" +
 	"\x0eRecoveryWindow\x12\x17\n" +
 	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
 	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\x12+\n" +
@@ -870,7 +886,11 @@ const file_shipped_proto_rawDesc = "" +
 	"\x05links\x18\n" +
 	" \x01(\x04R\x05links\x125\n" +
 	"\tmilestone\x18\v \x01(\v2\x17.heatsink.v1.StoredPartR\tmilestone\x12\x14\n" +
-	"\x05began\x18\f \x01(\x04R\x05began\x12-\n" +
+	"\x05began\x18\f \x01(\x04R\x05began\x127\n" +
+	"\n" +
+	"misdatings\x18\x8c\x06 \x03(\v2\x16.heatsink.v1.MisdatingR\n" +
+	"misdatings\x12\x1c\n" +
+	"\tleaped_us\x18\x8d\x06 \x01(\x04R\bleapedUs\x12-\n" +
 	"\x06oldest\x18\x06 \x01(\v2\x15.heatsink.v1.BaseMarkR\x06oldest\x12-\n" +
 	"\x06second\x18\a \x01(\v2\x15.heatsink.v1.BaseMarkR\x06second\x12-\n" +
 	"\x06newest\x18\b \x01(\v2\x15.heatsink.v1.BaseMarkR\x06newest\x12\x1d\n" +
@@ -932,9 +952,10 @@ var file_shipped_proto_goTypes = []any{
 	(*Table)(nil),            // 12: heatsink.v1.Table
 	(*ShippingCursor)(nil),   // 13: heatsink.v1.ShippingCursor
 	(*StoredPart)(nil),       // 14: heatsink.v1.StoredPart
-	(*ShippedSection)(nil),   // 15: heatsink.v1.ShippedSection
-	(*Backup)(nil),           // 16: heatsink.v1.Backup
-	(*HistoryRow)(nil),       // 17: heatsink.v1.HistoryRow
+	(*Misdating)(nil),        // 15: heatsink.v1.Misdating
+	(*ShippedSection)(nil),   // 16: heatsink.v1.ShippedSection
+	(*Backup)(nil),           // 17: heatsink.v1.Backup
+	(*HistoryRow)(nil),       // 18: heatsink.v1.HistoryRow
 }
 var file_shipped_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.ShippingManifest.tables:type_name -> heatsink.v1.ShippedTable
@@ -948,23 +969,24 @@ var file_shipped_proto_depIdxs = []int32{
 	14, // 8: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
 	14, // 9: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
 	14, // 10: heatsink.v1.RecoveryWindow.milestone:type_name -> heatsink.v1.StoredPart
-	5,  // 11: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
-	5,  // 12: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
-	5,  // 13: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
-	14, // 14: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
-	14, // 15: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
-	15, // 16: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
-	7,  // 17: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
-	14, // 18: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
-	16, // 19: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
-	5,  // 20: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
-	14, // 21: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
-	17, // 22: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 11: heatsink.v1.RecoveryWindow.misdatings:type_name -> heatsink.v1.Misdating
+	5,  // 12: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
+	5,  // 13: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
+	5,  // 14: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
+	14, // 15: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
+	14, // 16: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
+	16, // 17: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
+	7,  // 18: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
+	14, // 19: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
+	17, // 20: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
+	5,  // 21: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
+	14, // 22: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
+	18, // 23: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_shipped_proto_init() }

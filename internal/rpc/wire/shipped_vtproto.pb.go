@@ -142,10 +142,18 @@ func (m *RecoveryWindow) CloneVT() *RecoveryWindow {
 	r.Links = m.Links
 	r.Milestone = m.Milestone.CloneVT()
 	r.Began = m.Began
+	r.LeapedUs = m.LeapedUs
 	r.Oldest = m.Oldest.CloneVT()
 	r.Second = m.Second.CloneVT()
 	r.Newest = m.Newest.CloneVT()
 	r.ElapsedMs = m.ElapsedMs
+	if rhs := m.Misdatings; rhs != nil {
+		tmpContainer := make([]*Misdating, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Misdatings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -498,6 +506,26 @@ func (this *RecoveryWindow) EqualVT(that *RecoveryWindow) bool {
 		return false
 	}
 	if this.Began != that.Began {
+		return false
+	}
+	if len(this.Misdatings) != len(that.Misdatings) {
+		return false
+	}
+	for i, vx := range this.Misdatings {
+		vy := that.Misdatings[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Misdating{}
+			}
+			if q == nil {
+				q = &Misdating{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LeapedUs != that.LeapedUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -971,6 +999,27 @@ func (m *RecoveryWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeapedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeapedUs))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Misdatings) > 0 {
+		for iNdEx := len(m.Misdatings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Misdatings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.Began != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Began))
@@ -1538,6 +1587,15 @@ func (m *RecoveryWindow) SizeVT() (n int) {
 	}
 	if m.Began != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Began))
+	}
+	if len(m.Misdatings) > 0 {
+		for _, e := range m.Misdatings {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LeapedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeapedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2814,6 +2872,59 @@ func (m *RecoveryWindow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Began |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 780:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misdatings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Misdatings = append(m.Misdatings, &Misdating{})
+			if err := m.Misdatings[len(m.Misdatings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 781:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeapedUs", wireType)
+			}
+			m.LeapedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeapedUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

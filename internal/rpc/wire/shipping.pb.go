@@ -639,7 +639,8 @@ type Shipment struct {
 	CutShort      bool                   `protobuf:"varint,6,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"` // it has filed rows that are not shipped
 	Cursors       []*ShippingCursor      `protobuf:"bytes,7,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	Sections      []*ShippedSection      `protobuf:"bytes,8,rep,name=sections,proto3" json:"sections,omitempty"`
-	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"` // only if they were asked for, or one is of a later round
+	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`           // only if they were asked for, or one is of a later round
+	Misdating     *Misdating             `protobuf:"bytes,780,opt,name=misdating,proto3" json:"misdating,omitempty"` // only if the partition's timestamps are far ahead of its nodes' clocks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +738,66 @@ func (x *Shipment) GetMarks() []*ShippingState_Mark {
 	return nil
 }
 
+func (x *Shipment) GetMisdating() *Misdating {
+	if x != nil {
+		return x.Misdating
+	}
+	return nil
+}
+
+// A Misdating is a span whose writes have timestamps from after its end, since clocks were once ahead. A restore to a time in it would lack them.
+type Misdating struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromUs        uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
+	ToUs          uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Misdating) Reset() {
+	*x = Misdating{}
+	mi := &file_shipping_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Misdating) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Misdating) ProtoMessage() {}
+
+func (x *Misdating) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Misdating.ProtoReflect.Descriptor instead.
+func (*Misdating) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Misdating) GetFromUs() uint64 {
+	if x != nil {
+		return x.FromUs
+	}
+	return 0
+}
+
+func (x *Misdating) GetToUs() uint64 {
+	if x != nil {
+		return x.ToUs
+	}
+	return 0
+}
+
 // A ShippingRecord is all that the catalog holds of shipping.
 type ShippingRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -749,7 +810,7 @@ type ShippingRecord struct {
 
 func (x *ShippingRecord) Reset() {
 	*x = ShippingRecord{}
-	mi := &file_shipping_proto_msgTypes[9]
+	mi := &file_shipping_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +822,7 @@ func (x *ShippingRecord) String() string {
 func (*ShippingRecord) ProtoMessage() {}
 
 func (x *ShippingRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shipping_proto_msgTypes[9]
+	mi := &file_shipping_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +835,7 @@ func (x *ShippingRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippingRecord.ProtoReflect.Descriptor instead.
 func (*ShippingRecord) Descriptor() ([]byte, []int) {
-	return file_shipping_proto_rawDescGZIP(), []int{9}
+	return file_shipping_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShippingRecord) GetLine() uint64 {
@@ -810,7 +871,7 @@ type ShippingState_Mark struct {
 
 func (x *ShippingState_Mark) Reset() {
 	*x = ShippingState_Mark{}
-	mi := &file_shipping_proto_msgTypes[10]
+	mi := &file_shipping_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +883,7 @@ func (x *ShippingState_Mark) String() string {
 func (*ShippingState_Mark) ProtoMessage() {}
 
 func (x *ShippingState_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_shipping_proto_msgTypes[10]
+	mi := &file_shipping_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +983,7 @@ const file_shipping_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x04R\aclockUs\"C\n" +
 	"\fShipResponse\x123\n" +
-	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\xd1\x02\n" +
+	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\x88\x03\n" +
 	"\bShipment\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x16\n" +
@@ -934,7 +995,11 @@ const file_shipping_proto_rawDesc = "" +
 	"\tcut_short\x18\x06 \x01(\bR\bcutShort\x125\n" +
 	"\acursors\x18\a \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x127\n" +
 	"\bsections\x18\b \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\x125\n" +
-	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\"V\n" +
+	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x125\n" +
+	"\tmisdating\x18\x8c\x06 \x01(\v2\x16.heatsink.v1.MisdatingR\tmisdating\"9\n" +
+	"\tMisdating\x12\x17\n" +
+	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
+	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\"V\n" +
 	"\x0eShippingRecord\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x04R\bfounding\x12\x14\n" +
@@ -952,7 +1017,7 @@ func file_shipping_proto_rawDescGZIP() []byte {
 	return file_shipping_proto_rawDescData
 }
 
-var file_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_shipping_proto_goTypes = []any{
 	(*StoredPart)(nil),         // 0: heatsink.v1.StoredPart
 	(*ShippedSection)(nil),     // 1: heatsink.v1.ShippedSection
@@ -963,24 +1028,26 @@ var file_shipping_proto_goTypes = []any{
 	(*ShippingState)(nil),      // 6: heatsink.v1.ShippingState
 	(*ShipResponse)(nil),       // 7: heatsink.v1.ShipResponse
 	(*Shipment)(nil),           // 8: heatsink.v1.Shipment
-	(*ShippingRecord)(nil),     // 9: heatsink.v1.ShippingRecord
-	(*ShippingState_Mark)(nil), // 10: heatsink.v1.ShippingState.Mark
+	(*Misdating)(nil),          // 9: heatsink.v1.Misdating
+	(*ShippingRecord)(nil),     // 10: heatsink.v1.ShippingRecord
+	(*ShippingState_Mark)(nil), // 11: heatsink.v1.ShippingState.Mark
 }
 var file_shipping_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.ShippedSection.part:type_name -> heatsink.v1.StoredPart
 	4,  // 1: heatsink.v1.ShipRequest.orders:type_name -> heatsink.v1.ShipOrder
 	5,  // 2: heatsink.v1.ShipOrder.command:type_name -> heatsink.v1.ShipCommand
 	2,  // 3: heatsink.v1.ShipCommand.cursors:type_name -> heatsink.v1.ShippingCursor
-	10, // 4: heatsink.v1.ShippingState.marks:type_name -> heatsink.v1.ShippingState.Mark
+	11, // 4: heatsink.v1.ShippingState.marks:type_name -> heatsink.v1.ShippingState.Mark
 	8,  // 5: heatsink.v1.ShipResponse.shipments:type_name -> heatsink.v1.Shipment
 	2,  // 6: heatsink.v1.Shipment.cursors:type_name -> heatsink.v1.ShippingCursor
 	1,  // 7: heatsink.v1.Shipment.sections:type_name -> heatsink.v1.ShippedSection
-	10, // 8: heatsink.v1.Shipment.marks:type_name -> heatsink.v1.ShippingState.Mark
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 8: heatsink.v1.Shipment.marks:type_name -> heatsink.v1.ShippingState.Mark
+	9,  // 9: heatsink.v1.Shipment.misdating:type_name -> heatsink.v1.Misdating
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_shipping_proto_init() }
@@ -994,7 +1061,7 @@ func file_shipping_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shipping_proto_rawDesc), len(file_shipping_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
