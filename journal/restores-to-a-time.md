@@ -45,7 +45,7 @@ Without IDs, [the rule for such tables](restored-tables.md) would refuse writes 
 |---|---|
 | Count the 25 minutes from the restored second, and not from the restore | A bad deploy is noticed within minutes |
 | Take the records from the live table | It may be gone, and it would answer "done" for writes that the restore has undone |
-| File rows only for changes | We began so, thinking that a write which changed nothing has no effect to repeat. But [a late copy of it can have one](bugs/d780-a-late-copy-succeeds-after-a-restore.md) |
+| File rows only for changes | We began so, thinking that a write which changed nothing has no effect to repeat. But [its retry can have one](bugs/d780-a-retry-succeeds-after-a-restore.md) |
 
 So every result has a row. That also carries the record which a partition makes again for a retry that is signed over 10 minutes after its first attempt.
 

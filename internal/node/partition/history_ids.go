@@ -15,7 +15,7 @@ import (
 // A row that is to be shipped carries the records of its writes, so that a table which is restored to a time can tell their retries.
 // A row's ids are one log entry's records, as a packer writes them, after their length. So several rows' can be joined end to end.
 //
-// A write that changes nothing has a record too, or a late copy of it could take effect. Its row has only its hash and its ids, and so reads as the
+// A write that changes nothing has a record too, or its retry could take effect. Its row has only its hash and its ids, and so reads as the
 // deletion of an item that can't exist. Such rows are in an era of their own, where no stream's reader meets them or is told that they are gone.
 const idsEra = math.MaxUint64
 

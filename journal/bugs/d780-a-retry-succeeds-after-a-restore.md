@@ -1,10 +1,10 @@
-# D780: after a restore to a time, a late copy of a write that had changed nothing took effect
+# D780: after a restore to a time, the retry of a write that had changed nothing took effect
 
 **Found by** an independent tester, with `e2e/scripts/recovery/retries_across_a_restore.py`.
 
 Request IDs reached a restored table in the rows of its history, and only a change had a row. So the table lacked the records of failed conditions, cancelled transactions, and puts and deletes that left an item as it was. A backup has all of those.
 
-A copy of a cancelled transaction then committed, after its client had been told that nothing happened. A copy of a needless put of 1 undid a later write of 7.
+Sent again under its token, a cancelled transaction then committed, though every retry is promised the first outcome. The retry of a needless put of 1 undid a later write of 7.
 
 ## The fix
 
