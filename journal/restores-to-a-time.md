@@ -29,13 +29,15 @@ The second column was not built. It adds the measured time of a backup (6.0 s an
 |---|---|---|
 | 4 | 6.65, 6.56, 6.58 | 5.98, 6.23, 6.18 |
 | none | 3.52, 2.48, 2.42 | 2.32, 2.20, 2.30 |
+| 4, once loads paid for their followers | 6.67, 6.58, 6.65 | 6.19, 6.03, 6.03 |
+| none, likewise | 2.18, 1.79, 1.61 | 1.69, 1.44, 1.48 |
 | none, with a tenth changed | 1.99, 2.20, 2.38 | 2.06, 2.06, 3.27 |
 
 The worst pair is 1.52. Both columns include the time to create and open a table, which flatters the ratio. A first run reused the table's name, and all six restores took 2.2 to 3.0 s, which looked like a wait for the name.
 
 That table's changes fit in memory. `BenchmarkTheWorstFold` is a partition of 1 GB, all of which has changed over 10,080 rounds. It read its sections 11 times, in 18 s and about 80 s of CPU, with 543 MB resident (one run, its setup included in the last two). A node's allowance is charged a sixteenth for each byte that is read, so a paced restore of it should take 1.7 times a backup's.
 
-It also makes 110,000 ranged reads, 16 at a time. At 30 ms each, that is 210 s. Four such partitions at 13 MB a second take 310 s to load, and reading doesn't overlap with that, so the ratio would be about 2.4 with the charge. That is calculated. With a faster node or a slower store **this case would miss 2.5**. The cure would be to spill the first reading to disk, or to take bases sooner.
+It also makes 110,000 ranged reads, 16 at a time. At 30 ms each, that is 210 s. Four such partitions at 13 MB a second take 310 s to load, and reading doesn't overlap with that, so the ratio would be about 2.4 with the charge. That is calculated. With a faster node, a slower store, or the half as many changes again that may come before the next base, **this case would miss 2.5**. The cure would be to spill the first reading to disk, or to take bases sooner.
 
 ## Request IDs
 

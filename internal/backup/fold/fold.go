@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// memoryBytes bounds the changes that one fold holds. A partition has 1 GiB by default, and gets a new base once it has
-	// shipped as much. So at worst its sections are read ten times.
+	// memoryBytes bounds the changes that one fold holds. A partition has 1 GiB by default, so
+	// if all of it has changed, its sections are read eleven times.
 	memoryBytes = 128 << 20
 	// changeOverhead is what a change takes in memory, besides its key and its item.
 	changeOverhead = 128
