@@ -15,9 +15,9 @@ const (
 	runGap = 16 << 10
 	// There are enough buffers for eight snapshots. One that has not been used for bufferIdle may go to another run.
 	runBufferSize, runBufferCount, bufferIdle = 24 << 10, 2048, 500 * time.Millisecond
-	// If a run reads a buffer's worth within quickRun, the system is asked to fetch more meanwhile: as much as the
-	// run has read, up to mostAhead. A snapshot takes seconds over that much, and a system that is short of memory would drop it first.
-	quickRun, mostAhead = 20 * time.Millisecond, 256 << 10
+	// The system is asked to fetch meanwhile what a run should read within horizon, but no more than the run has read, or at first firstAhead.
+	// A snapshot's runs are too slow for that. They would take seconds over it, and a system that is short of memory would drop it first.
+	horizon, firstAhead, mostAhead = 200 * time.Millisecond, 64 << 10, 256 << 10
 )
 
 // A readAhead finds the runs among one blob file's reads.
@@ -31,7 +31,8 @@ type run struct {
 	asked      int64 // the end of what the system has been asked for
 	read       time.Duration
 	fetched    time.Duration // when it last went to the file
-	buffer     *runBuffer    // which another run may have taken since
+	endThen    int64
+	buffer     *runBuffer // which another run may have taken since
 }
 
 // follow takes a read, and returns the run that it continues, or nil.
@@ -49,16 +50,16 @@ func (a *readAhead) follow(now time.Duration, start, end int64) (*run, *runBuffe
 			stalest = r
 		}
 	}
-	*stalest = run{start: start, end: end, read: now, fetched: now}
+	*stalest = run{start: start, end: end, read: now, fetched: now, endThen: end}
 	return nil, nil
 }
 
-// fetched notes that a run has gone to the file for so many bytes, up to an offset. It returns what to ask the system for, if anything.
-func (a *readAhead) fetched(now time.Duration, r *run, buffer *runBuffer, bytes, end int64) (from, length int64) {
+// fetched notes that a run has gone to the file, up to an offset. It returns what to ask the system for, if anything.
+func (a *readAhead) fetched(now time.Duration, r *run, buffer *runBuffer, end int64) (from, length int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	quick, window := now-r.fetched < quickRun*time.Duration(bytes)/runBufferSize, min(r.end-r.start, mostAhead)
-	if r.buffer, r.fetched = buffer, now; !quick || window < runBufferSize || r.asked-end > window/2 {
+	window := min((r.end-r.endThen)*int64(horizon)/int64(max(now-r.fetched, 1)), max(r.end-r.start, firstAhead), mostAhead)
+	if r.buffer, r.fetched, r.endThen = buffer, now, r.end; window < runBufferSize || r.asked-end > window/2 {
 		return 0, 0
 	}
 	from = max(end, r.asked)
@@ -156,7 +157,7 @@ func (f *blobReader) readInRuns(p []byte, offset int64) (n int, err error) {
 		}
 		n, end = copy(p, b.data), offset+int64(len(b.data))
 	}
-	if from, length := f.ahead.fetched(now, r, b, end-offset, end); length > 0 {
+	if from, length := f.ahead.fetched(now, r, b, end); length > 0 {
 		_ = f.readFile.Prefetch(from, length) // it is only advice
 	}
 	return n, err

@@ -100,13 +100,13 @@ func TestBuffersAreBoundedAndGoToAnotherRunOnlyOnceIdle(t *testing.T) {
 }
 
 func TestOnlyAQuickRunIsFetchedAheadByTheSystem(t *testing.T) {
-	for pause, want := range map[time.Duration]bool{quickRun / 2: true, 2 * quickRun: false} {
+	for pause, want := range map[time.Duration]bool{horizon / 20: true, 2 * horizon: false} {
 		var ahead readAhead
 		var asked int64
 		for n := range int64(100) {
 			now, end := time.Duration(n+1)*pause, (n+1)*runBufferSize
 			if r, _ := ahead.follow(now, end-runBufferSize, end); r != nil {
-				if from, length := ahead.fetched(now, r, nil, runBufferSize, end); length > mostAhead || length > 0 && from < asked {
+				if from, length := ahead.fetched(now, r, nil, end); length > mostAhead || length > 0 && from < asked {
 					t.Fatalf("asked for %d bytes at %d, having asked up to %d", length, from, asked)
 				} else if length > 0 {
 					asked = from + length
