@@ -33,7 +33,7 @@ Once one half has been compacted, the estimate shows garbage that no rewrite rem
 A sender takes turns among 100 to 200 blob files, and at its share of the pace reads each at about 40 KB a second. We and Pebble both asked the kernel to fetch up to 256 KiB ahead, which lasted seconds.
 A machine that is short of memory drops that before it is used, and then reads every value by itself. `bench disk` imitates such a machine.
 
-Now a run is read 24 KiB at a time into a buffer of the node's own, and the kernel is asked ahead only for a run that is quick ([`readahead.go`](../internal/node/store/disk/readahead.go)). [A model](../experiments/cheaper-repairs/sending_test.go.txt) sends 478 MB in eight streams, at 50 MB a second, on a busy machine:
+Now a run is read 24 KiB at a time into a buffer of the node's own, and the kernel is asked ahead only for what a run should read in 200 ms ([`readahead.go`](../internal/node/store/disk/readahead.go)). [A model](../experiments/cheaper-repairs/sending_test.go.txt) sends 478 MB in eight streams, at 50 MB a second, on a busy machine:
 
 | | MB read | thousand calls | thousand waits | CPU, s |
 |---|--:|--:|--:|--:|
@@ -43,6 +43,9 @@ Now a run is read 24 KiB at a time into a buffer of the node's own, and the kern
 | After | 1,030 | 45 | 57 | 5.9 |
 
 **A wrong guess:** we expected half the CPU back from the system calls. With the cache there was no gain in CPU that we could measure. Most of a value's cost is Pebble's block and its place in the cache.
+**And a mistake.** Those rows are of a first version, which asked ahead only from 1.2 MB a second for each run. That left out compactions: one unpaced reader took 2.4 to 2.9 s for 189 MB, where it had taken 1.5 to 2.4.
+With the rule of 200 ms it takes 1.9 to 2.0, and without the kernel's cache 2.3 to 2.4 against 3.3 to 3.6. Eight streams of 190 MB then read 256 MB against 360, or without the cache 450 against 722.
+
 With 1,024 buffers, up to a fifth of the blocks found none free. Sizes from 16 to 32 KiB read about as much. The buffers take up to 48 MiB, once a node has sent eight snapshots at a time.
 
 ## A backfill
@@ -75,3 +78,50 @@ The rest of the cost is that a load goes through the memtable. Having each repli
 
 Tables with like names were made together, and so placed together. The new order needs level 5, since release 0.4 goes by names to tell which tables' cuts it may release. The published list is still in the order of names.
 A client's own jobs still share a node alike, so that a small one needn't wait for a large one.
+
+## On real processes
+
+[`run`](../experiments/cheaper-repairs/run) on an idle virtual machine of 32 cores, with one disk for all six nodes. The old build is `aec8214f`. Every item was checked, and no answer was wrong.
+
+**A lost zone**, with 15,000 requests a second and a tournament. The p99 is of writes.
+
+| MB on a node | build | MB a second for each survivor | p99, ms: calm | rebuilding |
+|--:|---|--:|--:|--:|
+| 1,300 | Old, one run, on a host that withheld 97 CPU-seconds | 27.9 | 10 | 940 |
+| 1,300 | With the gaps and the separation, one run (38 withheld) | 37.9 | 9 | 30 |
+| 1,300 | The same on `tmpfs`, one run | 84.3 | 7 | 13 |
+| 700 | Old, in turn with the next | 18.4, 19.5, 19.0 | 11, 15, 10 | 2,189, 234, 409 |
+| 700 | And the first version of the buffers | 18.2, 19.4, 19.8 | 13, 7, 12 | 1,998, 55, 634 |
+
+The old build refused 62 requests in its first run at 700 MB, and no other run refused any. On the disk, every rebuild outlasted its traffic by 4 to 10 s. **So the target is met only in memory, and at 700 MB nothing was gained.**
+
+**What stood in the way was not the disk**, as we had believed. At 700 MB another process read from it a hundred times a second, and under traffic never waited over 11 ms, while the slowest requests spent up to 3 s in the stage "execute".
+The survivors' CPU crept from 10 cores to about 14 of their 16, in both builds, and did so while the rebuild was at its floor. When the traffic ended, compactions ran on for several seconds.
+
+A small copy of that run on a busy machine showed the files that a read must search rising from 3 to 63 in 20 s, while compactions had under 15% of the CPU. Each read then costs more, and requests queue for a runner, which counts as "execute".
+We think that one compaction, gathering values from a hundred blob files, held up those of the top level, while memtables of 1 to 4 MiB added one to three layers a second. Memtables of 256 MiB would add one in 45 s.
+**That last step is only reasoned**, and we didn't play the same traffic for as long without a rebuild. The next thing to do is that, with `heatsink_node_read_amplification` recorded, and a cache of production's size under a cgroup.
+
+The stage "disk" is only the wait for a sync. A read of the disk counts as "execute" too, so the earlier stalls of 47 to 68 ms "not on the disk" may have been either that or this.
+
+**The end of a rebuild** had two slow parts. Once the traffic stops, the allowance rises by only a twentieth in each 100 ms, which is 6 s from the floor to 160 MB a second. And in one run of three, the last snapshot began 5 s after the others had ended. We didn't trace that. Neither grows with the data.
+
+**A backfill and a restore**, at 1,000 MB on a node and 2,000 requests a second. This is one run, with the long steps and portions of the largest size, and before the other changes to either:
+
+| | rate | p99 over the calm | target |
+|---|--:|--:|--:|
+| A backfill of 200,000 items | 30,100 entries a second, over 6.6 s. About 4 s of that was work | 1.35 | 49,500 |
+| A restore of 500 MB, with its index | 34 MB a second | 3.7 | 45, and 2 |
+
+The old build was not run there, and the final one only on seven cores of an overloaded machine, with 300 MB on `tmpfs`. One run each, over an hour apart and with other changes to nodes between them, so they say little:
+
+| | backfill, entries a second | its p99 of writes, ms | restore, MB a second | its p99 |
+|---|--:|--:|--:|--:|
+| Old | 6,700 | 5 to 13 | 13.4 | 9 to 168 |
+| New | 10,700 | 21 to 35 | 14.8 | 19 to 129 |
+
+**Small items may now cost other requests more.** In three pairs of `bench index --parts backfill` on those cores, before the share of late requests was lowered, the p99 rose 3.4, 4.3 and 3.7 times, against 2.3, 0.8 and 1.8 with the old build.
+Their calms varied severalfold. In the one pair whose time we kept, the backfill took 12 s against 14. On the idle machine the old build's rose 1.7 times, and the new one's run was cut short.
+
+**A zone that returns** ([`returning_test.go.txt`](../experiments/cheaper-repairs/returning_test.go.txt)), with six nodes and a cache of 32 MiB. With 24 partitions, which had missed 0.4 GB, the nodes' memory peaked at 176 to 233 MiB.
+With 240, on six cores of an overloaded machine, one partition was still behind when the test's 90 s ran out.

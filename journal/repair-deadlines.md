@@ -65,7 +65,7 @@ That is production's 2,500 requests a second for each node, and a tournament add
 
 The first two rows had 26 cores, and timed the rebuild from its first byte. The later ones also have other changes to nodes. The first changes alone gained nothing here, because the calm p99 is already about 10 ms.
 
-**The target of 50 MB a second within twice the calm p99 was missed.** What stands in the way:
+**The target of 50 MB a second within twice the calm p99 was missed.** What we took to stand in the way, though [later runs](cheaper-repairs.md#on-real-processes) put it elsewhere:
 
 - **The shared disk.** At 3 GB, requests alone had it reading 320 to 420 MB a second in 20,000 to 26,000 reads. With the rebuild it levelled off at about 31,000 reads, 800 MB read and 430 written, and the slowest requests spent 82 ms on it. In production each survivor has a disk to itself.
 - **The CPU.** A survivor used 2.3 to 2.9 of its four cores before the rebuild, and 3.0 to 3.5 during it. With the data in memory the rate was only 36.
