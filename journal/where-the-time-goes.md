@@ -155,6 +155,10 @@ A restart's 5 s include waiting for the requests in hand, of which the slowest 1
 
 The sampled routers held their lock for 50 to 90% of the time, yet only 16% of one's CPU profile lay under it. So its holder was mostly not running.
 
+## Starved routers and ambient lateness, on one cell
+
+[Two](starved-routers.md) [fixes](ambient-lateness.md) rest on a model of crowded hosts. Do hot keys now get the budget's room on real ones, at no cost to bystanders? And at what share of the rate does a cell on such hosts refuse nobody? A tenth of the size answers both. Only if the first holds is the full size run again.
+
 ## What stands in the way
 
 CPU is within 1.3 times its limit, and the typical request within 2.5 times the loaded network's. In order:
