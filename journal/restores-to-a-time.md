@@ -29,13 +29,15 @@ The second column was not built. It adds the measured time of a backup (6.0 s an
 |---|---|---|
 | 4 | 6.65, 6.56, 6.58 | 5.98, 6.23, 6.18 |
 | none | 3.52, 2.48, 2.42 | 2.32, 2.20, 2.30 |
+| 4, once loads paid for their followers | 6.67, 6.58, 6.65 | 6.19, 6.03, 6.03 |
+| none, likewise | 2.18, 1.79, 1.61 | 1.69, 1.44, 1.48 |
 | none, with a tenth changed | 1.99, 2.20, 2.38 | 2.06, 2.06, 3.27 |
 
 The worst pair is 1.52. Both columns include the time to create and open a table, which flatters the ratio. A first run reused the table's name, and all six restores took 2.2 to 3.0 s, which looked like a wait for the name.
 
 That table's changes fit in memory. `BenchmarkTheWorstFold` is a partition of 1 GB, all of which has changed over 10,080 rounds. It read its sections 11 times, in 18 s and about 80 s of CPU, with 543 MB resident (one run, its setup included in the last two). A node's allowance is charged a sixteenth for each byte that is read, so a paced restore of it should take 1.7 times a backup's.
 
-It also makes 110,000 ranged reads, 16 at a time. At 30 ms each, that is 210 s. Four such partitions at 13 MB a second take 310 s to load, and reading doesn't overlap with that, so the ratio would be about 2.4 with the charge. That is calculated. With a faster node or a slower store **this case would miss 2.5**. The cure would be to spill the first reading to disk, or to take bases sooner.
+It also makes 110,000 ranged reads, 16 at a time. At 30 ms each, that is 210 s. Four such partitions at 13 MB a second take 310 s to load, and reading doesn't overlap with that, so the ratio would be about 2.4 with the charge. That is calculated. With a faster node, a slower store, or the half as many changes again that may come before the next base, **this case would miss 2.5**. The cure would be to spill the first reading to disk, or to take bases sooner.
 
 ## Request IDs
 
@@ -45,11 +47,9 @@ Without IDs, [the rule for such tables](restored-tables.md) would refuse writes 
 |---|---|
 | Count the 25 minutes from the restored second, and not from the restore | A bad deploy is noticed within minutes |
 | Take the records from the live table | It may be gone, and it would answer "done" for writes that the restore has undone |
-| File a row for every result | A write that changed nothing has no effect to repeat. Its retry is a new write, like that of one after the second. Failed conditions on a hot item would fill the history |
+| File rows only for changes | We began so, thinking that a write which changed nothing has no effect to repeat. But [its retry can have one](bugs/d780-a-retry-succeeds-after-a-restore.md) |
 
-A transaction has a record at each item, and one is enough to replay it. So it doesn't matter that an item which it only checked has no row. The test of the runbook tries that in one partition and in two tables.
-
-One record is not carried: a partition records a retry again if that is signed over 10 minutes after its first attempt. A captured copy of such a retry is barred by the name's earlier writes, unless the cluster was lost and the client's clock was fast. That is the limit K32 in another place, and is only reasoned.
+So every result has a row. That also carries the record which a partition makes again for a retry that is signed over 10 minutes after its first attempt.
 
 ## A wrong guess about clocks
 
