@@ -137,6 +137,8 @@ Two questions need the full size again, since a tenth of it didn't refuse. Where
 
 A served bystander spent on average 63 ms in its router, 51 going to the node and back, 46 on replication, 7 in the node's queues and work, and 11 in sockets and its generator.
 
+**This comparison was void**, as [we found later](starved-routers.md): one slow round trip on any link replaced every window's aim, the wide one's too. What we made of it at the time follows.
+
 **The guess about windows was not confirmed.** Four times the aim refused no fewer, and more once a zone was lost. These machines answered well within the old aim, so the run doesn't refute it for the first set's either. But it shows that F11 is not what remains on hosts like these, and that a wider aim is no free gain.
 
 **Here the problem is the tail.** The median front machine refused no bystander in the calm or the tournament, and its reads took 66 ms. The last five machines of 98 refused two thirds of all the reads that were refused in the calm, and took 154 to 1,115 ms. Their hosts withheld 2.7 to 5.0 cores. A router that is short of CPU reads its answers late, so to it every node looks slow, and its windows close (reasoned from the first run's gauges).
@@ -158,6 +160,21 @@ The sampled routers held their lock for 50 to 90% of the time, yet only 16% of o
 ## Starved routers and ambient lateness, on one cell
 
 [Two](starved-routers.md) [fixes](ambient-lateness.md) rest on a model of crowded hosts. Do hot keys now get the budget's room on real ones, at no cost to bystanders? And at what share of the rate does a cell on such hosts refuse nobody? A tenth of the size answers both. Only if the first holds is the full size run again.
+
+`aec8214f` and `d2f0ae0d` ran on the same 28 machines, once each, and then the latter at four tenths of the rate, for 25 core-hours. Hosts withheld 0.6 to 0.8 cores. Every answer was right, and nobody but hot keys was refused in the calm or the tournament.
+
+| | before | after | after, at 0.4 of the rate |
+|---|--:|--:|--:|
+| A bare round trip in the calm: p50, p99 (ms) | 6.6, 29 | 7.0, 36 | 2.7, 25 |
+| Bystanders' reads in the calm | 20, 119 | 17, 54 | 5.6, 29 |
+| In the tournament | 36, 151 | 20, 76 | 13, 34 |
+| Hot keys' requests served a second | 5,142 | 5,215 | 2,081 |
+| The most of the budget that was used | 103% | 103% | 104% |
+| Cores of a storage machine's nodes, and of two routers | 3.17, 1.56 | 3.00, 1.44 | 2.03, 0.79 |
+
+**Hot keys got their room, but so they did before.** These nodes were 3 ms late, and the full size's 12 to 35, so this shows only that the fix does no harm. No smaller cluster has shown the fault, which leaves the full size to answer that.
+
+The newer build then met the faults. Losing the hottest leader's machine refused nobody, and the longest answer took 2.4 s. While routers restarted, no bystander was refused, though the generators of one starved machine fell 5 s behind. **The loss of a zone was void, by our mistake:** the lost machine was still frozen, and in another zone, so a fifth of all partitions had no majority, and three quarters of the bystanders were refused. In both earlier runs at full size it had happened to lie in the lost zone. The script now wakes it first.
 
 ## What stands in the way
 

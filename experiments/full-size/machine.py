@@ -21,14 +21,16 @@ p.add_argument("--out", required=True)
 p.add_argument("--name", default="run")
 p.add_argument("--share", type=float, default=1, help="of production's tables and budget")
 p.add_argument("--load", type=float, default=1, help="of that share's requests")
-p.add_argument("--faults", action="store_true", help="lose a machine, restart the routers and lose a zone")
+p.add_argument("--faults", nargs="?", const="machine,routers,zone", default="", help="lose a machine, restart the routers and lose a zone, or only some of those")
 p.add_argument("--introduce", action="store_true", help="read from every table first, in place of restarting all routers at once")
 p.add_argument("--ignore-readyz", action="store_true", help="keep each generator on its router, though that stands aside")
 a = p.parse_args()
 
 WARM_UP, CALM, SURGE = 24, 15, 15
-FAULTS = {"machine": 15, "routers": 25, "zone": 55} if a.faults else {}  # seconds into the surge
-LENGTH = 75 if a.faults else SURGE
+FAULTS, LENGTH = {}, SURGE  # seconds into the surge
+for fault, lasts in {"machine": 10, "routers": 30, "zone": 20}.items():
+    if fault in a.faults.split(","):
+        FAULTS[fault], LENGTH = LENGTH, LENGTH + lasts
 PORT = 7900
 GAUGES = "ready|node_slow|node_(?:tolerated_)?lateness_seconds|router_(?:lateness_seconds|lag_seconds|lossy_links_ratio|queued_requests|answers_waiting)"
 
@@ -209,6 +211,8 @@ def lose_if_hottest(table):
     found = subprocess.run([a.heatsink, "locate", table, hottest, "--json", "--endpoints", routers[rank % len(routers)]], capture_output=True, text=True, env=env)
     if re.search(rf'"Leader":\s*"{re.escape(me)}:', found.stdout):
         at(surge + FAULTS["machine"], lambda: [m.freeze() for m in members])
+        if "zone" in FAULTS and rank % 3 != 2:  # or its partitions would lose their majorities with the zone
+            at(surge + FAULTS["machine"] + 10, lambda: [m.process.send_signal(signal.SIGCONT) for m in members])
 
 
 def base36(n):
@@ -246,11 +250,11 @@ try:
             at(when - 1, members[0].keep, name + ".metrics", "/metrics")
         for name in ("calm", "surge"):
             at(seen["periods"][name] + 5, members[0].keep, name + ".cpu", "/debug/pprof/profile?seconds=8")
-    if a.faults and role == "storage":
+    if "machine" in FAULTS and role == "storage":
         at(surge + FAULTS["machine"] - 4 + 2 * random.random(), lose_if_hottest, f"bench-{base36(start)}-1-tournament")
-        if rank % 3 == 2:
-            at(surge + FAULTS["zone"], lambda: [m.freeze() for m in members])
-    if a.faults and role == "front":
+    if "zone" in FAULTS and role == "storage" and rank % 3 == 2:
+        at(surge + FAULTS["zone"], lambda: [m.freeze() for m in members])
+    if "routers" in FAULTS and role == "front":
         for i, m in enumerate(members):
             at(surge + FAULTS["routers"] + 2.5 * ((rank + 5 * i) % 10), m.restart)
     if role == "front":

@@ -411,6 +411,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
 | [H440](h440-a-salvage-misses-a-moves-newcomer.md) | a salvage took an old copy, and deleted the latest, if a move had ended unheard | fixed |
 | [H441](h441-replicas-that-are-down-agree.md) | `compare` said that replicas agreed while all of them were down | fixed |
+| [H710](h710-a-torn-file-with-an-old-sum.md) | two power cuts in a row could make a node set a sound store aside | fixed |
 | [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 | [H680](h680-a-refused-deletion-holds-up-a-backup.md) | in a write-once bucket, an operator's backup waited up to ten minutes for a deletion that was being refused | fixed |
 

@@ -29,6 +29,8 @@ type sums struct {
 	ledger sumLedger
 	// unknown are the files that the start found without a sum: an earlier release wrote them, or a crash took their lines.
 	unknown []string
+	// stale says that the ledger has lines for files that are gone. Pebble may use their names again.
+	stale bool
 }
 
 type fileSum struct {
@@ -81,7 +83,7 @@ func (s *sums) forget(path string) { s.byPath.Delete(path) }
 func (s *sums) load() error {
 	e := s.engine
 	s.byPath.Clear()
-	s.unknown = nil
+	s.unknown, s.stale = nil, false
 	names, err := e.fs.List(e.path("data"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -97,8 +99,10 @@ func (s *sums) load() error {
 			if err := s.loadOne(e.path("data", name), recorded[name]); err != nil {
 				return err
 			}
+			delete(recorded, name)
 		}
 	}
+	s.stale = len(recorded) > 0
 	return nil
 }
 
