@@ -1,12 +1,14 @@
 package itemfile
 
 import (
+	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"heatsink/internal/data/item"
@@ -22,11 +24,14 @@ type CSV struct {
 // Each hands over the records. One that is wrong comes as an error, and those after it are still read.
 func (c CSV) Each(r io.Reader, take func(line int64, it item.Item, wrong error) error) error {
 	limited := &io.LimitedReader{R: AsText(r)}
-	records, header := csv.NewReader(limited), c.Header
+	var unread bytes.Buffer
+	records, header := csv.NewReader(io.TeeReader(limited, &unread)), c.Header
 	records.Comma, records.FieldsPerRecord = c.Delimiter, len(header)
 	for {
 		limited.N = MaxLine
+		start := records.InputOffset()
 		record, err := records.Read()
+		restoreLineEnds(record, unread.Next(int(records.InputOffset()-start)))
 		wrong, isWrong := errors.AsType[*csv.ParseError](err)
 		switch {
 		case limited.N <= 0:
@@ -46,6 +51,23 @@ func (c CSV) Each(r io.Reader, take func(line int64, it item.Item, wrong error) 
 		if err != nil {
 			return err
 		}
+	}
+}
+
+// restoreLineEnds takes a record and the text that it was read from, since package csv turns CRLF into LF even between quotes.
+func restoreLineEnds(record []string, text []byte) {
+	if text = bytes.TrimLeft(text, "\r\n"); !bytes.ContainsRune(text, '"') { // blank lines come before it
+		return
+	}
+	for i, field := range record {
+		lines := strings.Split(field, "\n")
+		for j := range lines[1:] {
+			var line []byte
+			if line, text, _ = bytes.Cut(text, []byte("\n")); bytes.HasSuffix(line, []byte("\r")) {
+				lines[j] += "\r"
+			}
+		}
+		record[i] = strings.Join(lines, "\n")
 	}
 }
 

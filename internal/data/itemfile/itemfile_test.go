@@ -69,3 +69,15 @@ func TestACSVFileHasStringsAndTypedKeys(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
+
+func TestAQuotedFieldKeepsItsLineEnds(t *testing.T) {
+	var got []string
+	err := CSV{Delimiter: ','}.Each(strings.NewReader("a,b\r\n\r\n\"1\r\n2\n3\r\r\n\",\"\n\r\n\"\r\nx\"y,\r\n\n\"4\n\",5\r\n"), func(_ int64, it item.Item, _ error) error {
+		got = append(got, fmt.Sprint(it))
+		return nil
+	})
+	want := `{"a":{"S":"1\u000d\u000a2\u000a3\u000d\u000d\u000a"},"b":{"S":"\u000a\u000d\u000a"}}|{}|{"a":{"S":"4\u000a"},"b":{"S":"5"}}`
+	if strings.Join(got, "|") != want || err != nil {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
