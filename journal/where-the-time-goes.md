@@ -174,7 +174,7 @@ The sampled routers held their lock for 50 to 90% of the time, yet only 16% of o
 
 **Hot keys got their room, but so they did before.** These nodes were 3 ms late, and the full size's 12 to 35, so this shows only that the fix does no harm. No smaller cluster has shown the fault, which leaves the full size to answer that.
 
-The newer build then met the faults. Losing the hottest leader's machine refused nobody, and the longest answer took 2.4 s. While routers restarted, no bystander was refused, though the generators of one starved machine fell 5 s behind. **The loss of a zone was void, by our mistake:** the lost machine was still frozen, and in another zone, so a fifth of all partitions had no majority, and three quarters of the bystanders were refused. In both earlier runs at full size it had happened to lie in the lost zone. The script now wakes it first.
+The newer build then met the faults. Losing the hottest leader's machine refused nobody, and the longest answer took 2.4 s. While routers restarted, no bystander was refused before the last second, whose requests met the next fault. The generators of one starved machine fell 5 s behind. **The loss of a zone was void, by our mistake:** the lost machine was still frozen, and in another zone, so a fifth of all partitions had no majority, and three quarters of the bystanders were refused. In both earlier runs at full size it had happened to lie in the lost zone. The script now wakes it first.
 
 ## What stands in the way
 
