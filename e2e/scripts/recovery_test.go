@@ -18,6 +18,7 @@ func TestNoLongerClocksThatWereAheadHideWrites(t *testing.T) {
 func TestRestoresToATimeHoldForAnOutsideChecker(t *testing.T) {
 	knownbug.OnlyWhenExploring(t)
 	play(t, "recovery/restores_through_faults.py", "60")
+	play(t, "recovery/restores_through_faults.py", "60", "s3", "failover", "node")
 	play(t, "recovery/restores_from_spoiled_stores.py")
 	play(t, "recovery/restores_of_a_large_backlog.py")
 	play(t, "recovery/histories_that_part.py")

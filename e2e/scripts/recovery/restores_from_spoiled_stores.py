@@ -9,7 +9,7 @@ def run():
     c.create("gold", tags={"heatsink:partitions": "2"})
     for i in range(20): past.put("gold", f"old{i}")
     recovery.turn("gold"); past.keep(lambda: past.put("gold", uuid.uuid4().hex), .1)
-    recovery.reach("gold"); time.sleep(1); past.stop(); second = recovery.reach("gold"); cluster = recovery.timelines("gold")[0]["Cluster"]
+    recovery.reach("gold"); time.sleep(1); past.stop(); second = recovery.reach("gold")
     for n in c.argv: c.kill(n)
     heir, wrong = Site(backups=c.backups, cflags=QUICK), []
     for i, path in enumerate(sorted(p for p in glob.glob(c.dir + "/backups/*/**", recursive=True) if os.path.isfile(p) and os.path.getsize(p))):

@@ -1,15 +1,18 @@
 """restores_through_faults.py [SECONDS] [FAULT...]: every kind of write goes to tables with recovery, while partitions are reshaped and processes and the store fail.
 
 A restore to any second must hold each write that was answered before it, none that was sent after it, and each transaction whole.
-Some run amid the faults, some afterwards, and some in a new cluster. --control has no faults."""
+Some run amid the faults, some afterwards, and some in a new cluster. --control has no faults.
+Two faults come only if they are named: failover, of three control processes, and s3, a store that fails a tenth of its calls throughout."""
 from rig.pasts import *
+from rig.s3 import S3
 
 words = [a for a in sys.argv[1:] if a[0] != "-"]
 SECONDS = float(words[0]) if words else 15
 
 
 def run():
-    c = Site(nodes=4, routers=2, controls=3 if "failover" in words else 1, cflags=QUICK + ["--merge-after", "5s", "--grace", "5s"])
+    s3 = "s3" in words and S3(24100)
+    c = Site(nodes=4, routers=2, backups=s3 and s3.url, controls=3 if "failover" in words else 1, cflags=QUICK + ["--merge-after", "5s", "--grace", "5s"])
     past, recovery, tables = Past(c), Recovery(c), ["plain", "hot", "indexed", "fitful"]
     settings = [dict(tags={"heatsink:partitions": "2"}), dict(tags={"heatsink:combine-writes": "on", "heatsink:stream-shards": "3"}),
                 dict(attrs=["w"], GlobalSecondaryIndexes=[gsi("by-w", "w")]), {}]
@@ -65,12 +68,14 @@ def run():
                   no_catalog=lambda: restart("c0", start=lambda n: (c.wipe(n), c.reboot(n))))
     chosen, end = words[1:] or list(faults), time.time() + SECONDS
     faults["failover"] = lambda: random.choice([pause, restart])(c.elected())
+    faults["s3"] = lambda: setattr(s3, "fault", lambda *_: random.random() < .1 and (random.choice(["500", "drop", "short", None]) or time.sleep(random.uniform(0, 6))))
     if CONTROL: time.sleep(SECONDS)
     else: past.keep(reshape, .3); past.keep(toggle_stream, 1); past.keep(restore_latest, 5)
     while time.time() < end:
         for name in random.sample(chosen, len(chosen)):
             if time.time() < end: log(name, "at", int(time.time())); faults[name](); counts["fault " + name] += 1; time.sleep(1)
     ended = int(time.time()) - 1
+    if s3: s3.fault = lambda *_: None
     past.stop(); recovery.reach(*tables)
     wrong = [f"{t} has a gap: {recovery.windows(t)}" for t in tables[:3] if not any(first <= began and ended <= last for first, last in recovery.windows(t))]
     log({t: recovery.windows(t) for t in tables})
