@@ -121,7 +121,8 @@ The old build was not run there, and the final one only on seven cores of an ove
 | New | 10,700 | 21 to 35 | 14.8 | 19 to 129 |
 
 **Small items may now cost other requests more.** In three pairs of `bench index --parts backfill` on those cores, before the share of late requests was lowered, the p99 rose 3.4, 4.3 and 3.7 times, against 2.3, 0.8 and 1.8 with the old build.
-Their calms varied severalfold. In the one pair whose time we kept, the backfill took 12 s against 14. On the idle machine the old build's rose 1.7 times, and the new one's run was cut short.
+Two later runs gave 1.4 and 5.5, against 1.9, and took 6.8 and 10.7 s, against 11.2. Both of a node's steps then sent at once, and now only one does, which we haven't timed.
+Their calms varied severalfold. In the one earlier pair whose time we kept, the backfill took 12 s against 14. On the idle machine the old build's rose 1.7 times, and the new one's run was cut short.
 
 **A zone that returns** ([`returning_test.go.txt`](../experiments/cheaper-repairs/returning_test.go.txt)), with six nodes and a cache of 32 MiB. With 24 partitions, which had missed 0.4 GB, the nodes' memory peaked at 176 to 233 MiB.
-With 240, on six cores of an overloaded machine, one partition was still behind when the test's 90 s ran out.
+With 240, on six cores of an overloaded machine, it had not caught up when the test's 90 s ran out, in two runs.

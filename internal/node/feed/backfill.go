@@ -12,7 +12,7 @@ import (
 // so small ones are slow, and large ones are bursts. It is halved when the indexes' nodes ask for a long rest, and doubled when they don't.
 const leastPortionBytes, portionBytes = 64 << 10, 256 << 10
 
-// mostSteps lets one step be read while another is delivered.
+// mostSteps lets one step be read while another is delivered. Only the older one sends, or each rest would end in twice the burst.
 const mostSteps = 2
 
 // backfills lets few Sources at a time take a step, from its reading to its delivery.
@@ -82,7 +82,7 @@ func (w *walk) overtake(r partition.Record) {
 // fill goes on with the backfill of the first index that needs one, and reports whether any does.
 func (s *Source) fill(now time.Duration) bool {
 	st, w, turns := s.leader.State(), &s.walk, &s.f.backfill
-	if w.step != nil && w.step.read && w.owed == 0 && now >= turns.restUntil {
+	if w.step != nil && w.step.read && w.owed == 0 && now >= turns.restUntil && turns.stepping[0] == s {
 		s.continueStep(now)
 	}
 	if st.Settings.Restoring { // items are still being loaded, and get no records
