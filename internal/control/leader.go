@@ -42,7 +42,7 @@ type leader struct {
 	level       *level.Gate // the process's, which hears of a level only once that is committed
 	wake        chan struct{}
 	surveys     chan struct{} // a semaphore
-	fullReports chan struct{} // likewise
+	fullReports *fullReports
 	// listens is set once the first plan has been followed. No node is heard before then, so the controller's time stands still.
 	listens atomic.Bool
 

@@ -64,24 +64,26 @@ func TestMapsDoNotWaitForAPlanButStillProveTheTerm(t *testing.T) {
 
 func TestABusyLeaderDropsAbandonedCallsAndPutsFullReportsOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &leader{ctx: t.Context(), metrics: newMetrics(prometheus.NewRegistry(), nil), fullReports: make(chan struct{}, maxFullReports), planned: make(chan struct{})}
+		l := &leader{ctx: t.Context(), metrics: newMetrics(prometheus.NewRegistry(), nil), fullReports: newFullReports(), planned: make(chan struct{})}
 		var full, brief, putOff, dropped atomic.Int32
 		send := func(ctx context.Context, r *wire.NodeReport) {
-			later, err := l.takeReport(ctx, r, func(*controller.Controller, time.Duration) {
+			wasFull, end := r.Full, l.fullReports.takeTurn(r)
+			defer end(false)
+			err := l.unlessGone(ctx, l.with, func(*controller.Controller, time.Duration) {
 				map[bool]*atomic.Int32{true: &full, false: &brief}[r.Full || r.Led != nil].Add(1)
 			})
 			if err != nil {
 				dropped.Add(1)
-			} else if later {
+			} else if wasFull && !r.Full {
 				putOff.Add(1)
 			}
 		}
 		for range maxFullReports + 5 {
-			go send(t.Context(), &wire.NodeReport{Full: true, Led: []*wire.PartitionStatus{{}}})
+			go send(t.Context(), &wire.NodeReport{Node: new(wire.Identity), Full: true, Led: []*wire.PartitionStatus{{}}})
 		}
 		impatient, cancel := context.WithTimeout(t.Context(), putOffAfter)
 		defer cancel()
-		go send(impatient, &wire.NodeReport{})
+		go send(impatient, &wire.NodeReport{Node: new(wire.Identity)})
 		time.Sleep(2 * putOffAfter)
 		l.besidePlan(func(*controller.Controller, time.Duration) { close(l.planned); l.planned = nil })
 		if synctest.Wait(); full.Load() != maxFullReports || brief.Load() != 5 || putOff.Load() != 5 || dropped.Load() != 1 {

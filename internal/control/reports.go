@@ -12,29 +12,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// After an election every node reports in full, which is seconds of work in a large cluster.
-const (
-	// maxFullReports is how many of those may ask for the controller at once, so that no other call waits behind thousands.
-	// With only one, they would get next to no turns while hundreds of other calls wait too.
-	maxFullReports = 16
-	// putOffAfter is how long the others wait. Much longer, and their nodes would send them to the other processes too, and in the end seem silent.
-	putOffAfter = 200 * time.Millisecond
-)
-
 var errJustElected = status.Error(codes.Unavailable, "it has just been elected, and is reading the catalog")
-
-// takeReport calls f in the report's turn. A full one that is put off is made a brief one, and must be asked for again.
-func (l *leader) takeReport(ctx context.Context, report *wire.NodeReport, f func(*controller.Controller, time.Duration)) (putOff bool, _ error) {
-	if report.Full {
-		select {
-		case l.fullReports <- struct{}{}:
-			defer func() { <-l.fullReports }()
-		case <-time.After(putOffAfter):
-			putOff, report.Full, report.Led = true, false, nil
-		}
-	}
-	return putOff, l.unlessGone(ctx, l.with, f)
-}
 
 // Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
 func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
@@ -68,7 +46,8 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		l.sender.patcher.Abridge(report, ack)
 	}
 	admitted := false
-	putOff, dropped := l.takeReport(ctx, report, func(st *controller.Controller, now time.Duration) {
+	endTurn := l.fullReports.takeTurn(report)
+	dropped := l.unlessGone(ctx, l.with, func(st *controller.Controller, now time.Duration) {
 		if admitted, err = st.Escrow.Admit(now, report); !admitted {
 			return
 		}
@@ -80,13 +59,13 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		voters = st.NodesInService()
 		ack.Nodes = st.NodeListFor(report)
 	})
+	ack.WantFull = endTurn(ack.WantFull && dropped == nil)
 	if dropped != nil { // the node will say it all again
 		return nil, dropped
 	}
 	if !admitted {
 		return &wire.NodeReportAck{WantFull: true, RefillsToBegin: true}, err // it may have lost its disk, so it must not call itself ready yet
 	}
-	ack.WantFull = ack.WantFull || putOff
 	ack.Level = uint32(s.level.Level())
 	s.time.hearNode(report, voters, ack)
 	s.metrics.reports.Inc()

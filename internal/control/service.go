@@ -79,7 +79,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l := &leader{
 		ctx: ctx, term: term, metrics: s.metrics, level: s.level.Gate, controller: st, lost: st.Lost(),
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
-		surveys: make(chan struct{}, maxSurveys), fullReports: make(chan struct{}, maxFullReports),
+		surveys: make(chan struct{}, maxSurveys), fullReports: newFullReports(),
 	}
 	l.status.term, l.status.work = ctx, func() (*wire.ClusterStatus, time.Duration, error) { return s.describeCluster(l) }
 	l.maps = newMapsSnapshots(l)

@@ -32,6 +32,7 @@ func (c *Cluster) Crowded(ids []ID) bool {
 func (c *Cluster) Spread(ids []ID, now, keepUntil time.Duration, reason string) (steps []Step, even bool) {
 	s := newSpread(c, ids)
 	s.now, s.reason, even = now, reason, true
+	mayMove := !c.manyDown()
 	for _, id := range ids {
 		p := c.partitions[id]
 		p.restUntil = max(p.restUntil, keepUntil)
@@ -40,10 +41,21 @@ func (c *Cluster) Spread(ids []ID, now, keepUntil time.Duration, reason string) 
 			continue
 		}
 		s.add(p, -1)
-		even = !s.transfer(p) && !s.move(p) && even
+		even = !s.transfer(p) && !(mayMove && s.move(p)) && even
 		s.add(p, +1)
 	}
 	return s.steps, even
+}
+
+// manyDown reports whether so many nodes await repair that the others' disks and links should be left for that.
+func (c *Cluster) manyDown() bool {
+	down := 0
+	for _, n := range c.nodes {
+		if !n.condition.running() && len(n.partitions) > 0 {
+			down++
+		}
+	}
+	return down > max(1, (down+running(c.nodes))/fewSlow)
 }
 
 type spread struct {
