@@ -67,7 +67,8 @@ func TestABusyLeaderDropsAbandonedCallsAndPutsFullReportsOff(t *testing.T) {
 		l := &leader{ctx: t.Context(), metrics: newMetrics(prometheus.NewRegistry(), nil), fullReports: newFullReports(), planned: make(chan struct{})}
 		var full, brief, putOff, dropped atomic.Int32
 		send := func(ctx context.Context, r *wire.NodeReport) {
-			wasFull, end := r.Full, l.fullReports.takeTurn(r)
+			wasFull := r.Full
+			end := l.fullReports.takeTurn(r)
 			defer end(false)
 			err := l.unlessGone(ctx, l.with, func(*controller.Controller, time.Duration) {
 				map[bool]*atomic.Int32{true: &full, false: &brief}[r.Full || r.Led != nil].Add(1)

@@ -89,3 +89,14 @@ func TestADeadNodesReplicasAreRebuiltOnASlowOneIfThereIsNoOther(t *testing.T) {
 		t.Errorf("%d replicas have not been rebuilt", u.Replicas)
 	}
 }
+
+func TestASlowNodesLostReportDoesNotBeginItsGraceAnew(t *testing.T) {
+	w := newSlowWorld(t, 9)
+	w.runSlow(testGrace-5*time.Second, 0, name(0))
+	w.set(name(0), Silent)
+	w.runSlow(time.Second, 0, name(0))
+	w.set(name(0), Up)
+	if count(w.runSlow(10*time.Second, 0, name(0)), Move) == 0 {
+		t.Error("no replica was moved")
+	}
+}
