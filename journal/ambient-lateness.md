@@ -22,6 +22,8 @@ All rows but the first include [the changes to routers](starved-routers.md). [A 
 
 The scorecard's shapes with neither a full link nor a stalling router have the same figures as before, to the digit.
 
+On six real nodes that are each stopped for 25 ms in every 29, hot keys were served 30 times a second before and 221 after, and 80% and 95.5% of the budget was used. No bystander was refused, and their p99 was 273 and 253 ms. That is one run of each, on a busy machine.
+
 We had hoped to delete the limit. It does more than refuse floods: while it is low, no key earns a baseline. We take that to be why the shapes with hundreds of slow keys collapse without it, since the one with 20 floods was unharmed (not traced).
 
 Three more were only reasoned about.
