@@ -76,6 +76,7 @@ wrong answers don't suffer from that. Latencies do.
 - [ring](ring.md): a log of our own, and why a crash still loses only a suffix
 - [separated-values](separated-values.md): writing each byte 8 times, not 28
 - [keeping-a-history](keeping-a-history.md): partitions' timestamps, commit times, patches, trimming by two clocks, and room
+- [shipping-histories](shipping-histories.md): rounds, cursors that partitions prove, what makes a time restorable, bases, and pruning beside a copy of the cluster
 - [history-on-disk](history-on-disk.md): a history of changes gets files of its own in the items' tree, since a deeper tree halves refills
 - [reading-streams](reading-streams.md): eras, the merge across partitions, a transaction that outlived its stream, and what greedy consumers cost
 - [background-work](background-work.md): one budget for censuses, snapshots, backups and large writes (H37)
@@ -96,6 +97,8 @@ wrong answers don't suffer from that. Latencies do.
 - [imports](imports.md): an import makes its own table, and each run fences the ones before it (K11)
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [restored-tables](restored-tables.md): request IDs that travel with their items, and one rule for a table that lacks some (K19, D280, H87, H184)
+- [restores-to-a-time](restores-to-a-time.md): changes that are folded in as a base is loaded, request IDs in the history, and which table a name means
+- [exports-and-imports](exports-and-imports.md): both as folds, with their progress in the store
 - [backup-writers](backup-writers.md): who may write and delete in a store that a copy of the cluster shares (K12, D341)
 - [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions
 - [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete
@@ -150,6 +153,7 @@ wrong answers don't suffer from that. Latencies do.
 - [naps](naps.md): why threads that wait in the kernel had slowed a storm of retries, and their return
 - [huge-pages](huge-pages.md): collapsing memory afterwards, so that no request waits for the kernel to compact it
 - [gathered-writes](gathered-writes.md): an ordered layer before Pebble, the smaller savings on nodes, and where the time still goes
+- [a-third-off-the-nodes](a-third-off-the-nodes.md), [reads-outside-raft](reads-outside-raft.md): a filter of all request IDs, a cache without pointers, and why production's shape gained so little
 - [cheaper-nodes](cheaper-nodes.md): threads that nap in the kernel, what else was tried, and a slow machine that starved its own requests
 - [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
 - [busy-control](busy-control.md): one snapshot for starting routers, a leader that load doesn't depose, and a status that counts only what has changed

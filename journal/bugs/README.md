@@ -421,6 +421,14 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D660](d660-a-merge-ends-a-stream-early.md) | a merge ended a stream before an acknowledged transaction was in it | fixed |
 | [H661](h661-old-control-stores-a-stream.md) | a stream that was asked for in mid-upgrade was ignored, or crashed the new control at every start | fixed |
 
+**Found in point-in-time recovery, before its release**
+
+| | what happened | state |
+|---|---|---|
+| [D780](d780-a-retry-succeeds-after-a-restore.md) | after a restore, the retry of a cancelled transaction or a needless write took effect | fixed |
+| [D781](d781-clocks-that-were-ahead-hide-writes.md) | after clocks had been ahead, restores lacked every later write | fixed |
+| [D782](d782-a-csv-import-drops-carriage-returns.md) | an import from CSV dropped carriage returns from strings | fixed |
+
 **Tools**
 
 | | what happened | state |

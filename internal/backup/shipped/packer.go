@@ -45,12 +45,15 @@ func (s *Store) NewPacker(line uint64, shelf uint32, round uint64) *Packer {
 	return &Packer{store: s, folder: batchFolder(line, shelf, round)}
 }
 
+// NewPackerIn returns one for sections that are no part of any history.
+func (s *Store) NewPackerIn(folder string) *Packer { return &Packer{store: s, folder: folder} }
+
 func (p *Packer) add(ctx context.Context, m message) (*wire.StoredPart, error) {
 	offset := len(p.data)
 	if offset == 0 {
 		p.name = p.folder + "/" + rand.Text()
 	}
-	p.data = compress(p.data, m)
+	p.data = p.store.compress(p.data, m)
 	part := &wire.StoredPart{File: p.name, Offset: int64(offset), Size: int64(len(p.data) - offset), Sha256: checksum(p.data[offset:])}
 	if len(p.data) >= fileBytes {
 		return part, p.Flush(ctx)
