@@ -28,6 +28,24 @@ The six failovers and outages without a mark had one election each, and no node 
 **Settling at 2,000 nodes misses its target threefold.** In a profile at 1,200 nodes on a busy machine, the controller's one lock was held for most of that time. A partition's first report took about 15 µs under it, and censuses and plans took their shares. Decoding reports took twice as much CPU again, outside the lock, since those that are refused or put off come again whole.
 We would next have a report name its partitions by ID and generation, and count again only the tables of a node that has changed. A reading of the metrics takes no rest, so while nodes come and go each still counts every partition.
 
+## Asking for fewer full reports
+
+Every node that owed a full report was asked for it every second, and most were decoded only to be put off. Control now asks 48 nodes at a time, and ignores the figures in the brief reports of those that wait.
+
+With 1,200 nodes and **24,000 tables**, and nine cores for control and the stand-ins together, each build ran once, one after the other:
+
+| seconds | before | after |
+|---|---|---|
+| After a failover: a map | 2.2, 2.5 | 2.0, 1.7 |
+| Every leader known | 10.2, 14.4 | 9.5, 8.8 |
+| After an outage: every leader known | 13.1 | 9.3 |
+
+The change doesn't touch maps, so their difference shows the noise, which is nearly as large. With 45,000 tables, one failover afterwards took 3.2 s for a map and 18 s for every leader. **It was not timed at 2,000 nodes with all their tables**, and probably still misses 10 s there.
+
+We had guessed at work that grows with the square of the nodes, since each full report lists them all. But 2,000 nodes with only 10,000 tables settled in 6.6 s before this change. The cost is in the partitions: about 20 µs each under the lock, half of it in finding and comparing the record.
+
+Spreading a crowded table now moves no replica while over a fifth of the nodes are down, since repairs need the disks and links. It still moves leaders.
+
 ## Starting routers (F60)
 
 Each router listed the busiest tables, which held the controller for 30 to 45 ms, and then asked for every map by name. Two hundred of them got nothing, gave up after 5 s, and control still did the work.
