@@ -316,8 +316,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 		return nil, err
 	}
 	noRoom := room(m.cfg.Dir).check(ctx, best, m.look)
-	m.hasLog.Store(best.index > 0)
-	vouched := m.vouched.Load()
+	vouched := m.foundLog(best.index > 0)
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, NoRoom: noRoom != nil, Damaged: damaged,

@@ -34,3 +34,14 @@ func (m *Member) Trust(evenIfOld bool) (waiting bool) {
 	m.vouched.Store(int32(wire.Vouched_VOUCHED_LATEST))
 	return true
 }
+
+// foundLog notes whether the process has a log, and returns the operator's word that holds for it.
+// Until its logs have been read it seems empty, and a word that was given for that must not pass an old copy.
+func (m *Member) foundLog(has bool) (vouched int32) {
+	m.hasLog.Store(has)
+	if vouched = m.vouched.Load(); wire.Vouched(vouched) == wire.Vouched_VOUCHED_EMPTY && m.Old() {
+		m.vouched.CompareAndSwap(vouched, int32(wire.Vouched_NOT_VOUCHED))
+		return int32(wire.Vouched_NOT_VOUCHED)
+	}
+	return vouched
+}
