@@ -97,8 +97,8 @@ func (b *Recovery) play(ctx context.Context, r *rig) error {
 			case tablesPart:
 				err = b.playTables(ctx, r, v, name)
 			default:
-				if err = b.playOpening(ctx, r, v, name+", without", ""); err == nil {
-					err = b.playOpening(ctx, r, v, name+", with", part)
+				for i := run; i < run+2 && err == nil; i++ { // each goes first in turn
+					err = b.playOpening(ctx, r, v, name+[]string{", with", ", without"}[i%2], []string{part, ""}[i%2])
 				}
 			}
 			if err != nil {
@@ -274,6 +274,11 @@ func (b *Recovery) judge(r *report.Report, all []*trial) {
 		if part == tablesPart {
 			r.Describe("%v tables of three partitions. They are idle for a round of %v, and then take %v writes of 1,000 bytes a second for two.", b.Tables, b.ShipEvery, b.Rate)
 			continue
+		}
+		for pair := range slices.Chunk(trials, 2) {
+			if strings.HasSuffix(pair[0].Name, "with") {
+				slices.Reverse(pair)
+			}
 		}
 		b.describe(r, trials[:len(trials)/2])
 		b.judgePairs(r, trials, part+"_", map[string]string{shippingPart: "recovery", storeDownPart: "recovery, while the store is down"}[part])
