@@ -17,6 +17,8 @@ const (
 	batchBytes = 2 << 20
 	// lateBatchBytes is all that a partition may ship once the round's time is up. So one table's backlog doesn't hold up the quiet ones.
 	lateBatchBytes = 128 << 10
+	// A table that is behind may go at so many times the pace of background work. That can fall below what a busy node is writing, which would then never be restorable.
+	haste = 8
 	// ordersAhead hides the time that a partition takes to log its command.
 	ordersAhead = 8
 	// orderPatience ends the wait for a partition that can't log it. It is asked again.
@@ -76,7 +78,7 @@ func (s *Shipper) Ship(ctx context.Context, req *wire.ShipRequest) (*wire.ShipRe
 			continue
 		}
 		if err == nil {
-			err = s.stow(ctx, hold, req.Orders[len(response.Shipments)].Shelf, f.cargo, late)
+			err = s.stow(ctx, hold, req.Orders[len(response.Shipments)], f.cargo, late)
 		}
 		if f.cargo.Close(); err != nil {
 			cancel() // and go on, to close those that have been fetched
@@ -109,17 +111,19 @@ func (s *Shipper) fetchAhead(ctx context.Context, orders []*wire.ShipOrder) <-ch
 	return coming
 }
 
-func (s *Shipper) stow(ctx context.Context, hold *shipped.Hold, shelf uint32, cargo Cargo, late time.Time) (err error) {
-	size, answer := batchBytes, cargo.Answer()
+func (s *Shipper) stow(ctx context.Context, hold *shipped.Hold, order *wire.ShipOrder, cargo Cargo, late time.Time) (err error) {
+	size, speed, answer := batchBytes, 1, cargo.Answer()
 	if time.Now().After(late) {
-		size = lateBatchBytes
+		size, speed = lateBatchBytes, haste
+	} else if order.Behind {
+		speed = haste
 	}
 	cargo.Read(size, func(rows []*wire.HistoryRow, bytes int) bool {
 		var sections []*wire.ShippedSection
-		if sections, err = hold.AddRows(ctx, shelf, rows); err == nil {
+		if sections, err = hold.AddRows(ctx, order.Shelf, rows); err == nil {
 			answer.Sections = append(answer.Sections, sections...)
 			s.Shipped.Add(uint64(bytes))
-			err = s.Pay(ctx, bytes+itemOverhead*len(rows))
+			err = s.Pay(ctx, (bytes+itemOverhead*len(rows))/speed)
 		}
 		return err == nil && time.Now().Before(late)
 	})

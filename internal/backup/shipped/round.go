@@ -161,7 +161,7 @@ func (r *Round) Orders(id uint64, partition keyspace.Range) (orders []*wire.Ship
 	for left := range p.left.Overlapping(partition) {
 		hashes, cmd := keyspace.Range{First: max(left.First, partition.First), Last: min(left.Last, partition.Last)}, p.command.CloneVT()
 		cmd.Cursors = wire.CursorsIn(p.Cursors, hashes)
-		orders = append(orders, &wire.ShipOrder{Table: id, Shelf: p.Table.GetRecoveryDays(), First: hashes.First, Last: hashes.Last, Command: cmd})
+		orders = append(orders, &wire.ShipOrder{Table: id, Shelf: p.Table.GetRecoveryDays(), First: hashes.First, Last: hashes.Last, Command: cmd, Behind: p.Behind})
 	}
 	return orders
 }

@@ -346,6 +346,7 @@ type ShipOrder struct {
 	First         uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"` // the partition that holds this hash answers, as far as it reaches
 	Last          uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
 	Command       *ShipCommand           `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	Behind        bool                   `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"` // the last round left some of the table's rows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +414,13 @@ func (x *ShipOrder) GetCommand() *ShipCommand {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *ShipOrder) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 // A ShipCommand raises a partition's clock to the date, and notes that all its rows so far may have been shipped.
@@ -952,13 +960,14 @@ const file_shipping_proto_rawDesc = "" +
 	"\n" +
 	"last_round\x18\x04 \x01(\x04R\tlastRound\x12\x17\n" +
 	"\awork_ms\x18\x05 \x01(\rR\x06workMs\x12.\n" +
-	"\x06orders\x18\x06 \x03(\v2\x16.heatsink.v1.ShipOrderR\x06orders\"\x95\x01\n" +
+	"\x06orders\x18\x06 \x03(\v2\x16.heatsink.v1.ShipOrderR\x06orders\"\xad\x01\n" +
 	"\tShipOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05shelf\x18\x02 \x01(\rR\x05shelf\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x122\n" +
-	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\"\xdd\x01\n" +
+	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\x12\x16\n" +
+	"\x06behind\x18\x06 \x01(\bR\x06behind\"\xdd\x01\n" +
 	"\vShipCommand\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
