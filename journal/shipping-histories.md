@@ -91,14 +91,18 @@ The benchmark found that control forgot its manifest when a folder was unmounted
 
 That is 27 objects a second for 600 nodes, or 37 if nothing compresses. If such a peak lasted all day, 43 TB of rows would call for 29 TB of bases, in files of 4 MiB: 79 more, and about 3 for the bases' small files. **So about 120 a second, and two thirds are bases.**
 
-**Bystanders** (`--parts shipping` and `--parts down`, nine pairs of openings each, rounds of 4 s). The two ran side by side, each on half of an idle 32-core machine, so the p99 without recovery was already 4 to 6 ms. Intervals are of 90%. No bystander was refused.
+**Bystanders** (`--parts shipping` and `--parts down`, nine pairs of openings each, rounds of 4 s). The two ran side by side, each on half of an idle 32-core machine, so the p99 without recovery was already 4 to 6 ms. Intervals are of 90%. The opening without recovery always went first, which the benchmark no longer does. No bystander was refused.
 
 | p99 over that without recovery | calm | surge | worst pair, reads in the surge |
 |---|--:|--:|--:|
 | Shipping | 1.15 (0.97–1.37) | **1.16** (1.04–1.29) | 1.59 |
 | The store is down | 1.01 (0.84–1.22) | 1.10 (1.01–1.18) | 1.39 |
 
-In both, the ratio was 1.4 in the surge's first 2 s, while partitions split. With the store down nothing is shipped or ticked, so that is the cost of having a history, and not of shipping it.
+In both, the ratio was 1.4 in the surge's first 2 s, while partitions split. With the store down nothing is shipped or ticked, so that is not the cost of shipping. It may be that of having a history, and we haven't found where it arises.
+
+**A backlog** (`--preset backlog --outage 40s --rate 4500`, on nine cores of a busy machine). The target is half of the outage, so 20 s. An outage of an hour was not run.
+
+At first it took 13 and **21 s**. Shipping is background work, whose pace falls to 8 MiB a second on a node that is slow, and this table has few partitions, so we took that to be the limit. A leader that takes more writes than that would never catch up. So a table that the last round left behind now pays an eighth. One run, with the seed that had missed, then took 6.9 s. What that haste costs bystanders was not measured.
 
 ## What is left
 
