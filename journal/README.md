@@ -58,6 +58,7 @@ wrong answers don't suffer from that. Latencies do.
 - [global-indexes](global-indexes.md): a hidden table that follows from its owner's record, and what routers may assume of it
 - [feeding-indexes](feeding-indexes.md): how changes reach a global index, why it never goes back, and who is refused when it falls behind
 - [transactions](transactions.md): two-phase commit that is decided at the hottest item, and why it is safe
+- [twin-claims](twin-claims.md): recording a token without a second commit in turn
 - [cancellations](cancellations.md): deciding a cancellation as a commit is decided, so that every retry gets the same reasons
 - [reservations](reservations.md): a transaction's hot item is admitted before its partners are locked
 - [change](change.md): what a leader logs of an item, for indexes, combined writes and transactions alike

@@ -29,7 +29,7 @@ If it finds another digest, the router first rules out an earlier attempt at the
 
 **Cost.** One more log entry and record for each table, which no budget pays for. A leader takes at most its ceiling of them in a second. A transaction within one partition waits for two syncs in place of one.
 In one run of `bench transactions --preset latency` for each build, on an overloaded machine, its median went from 1.09 to 2.19 times an update's, which misses that benchmark's target. Across two partitions it went from 2.47 to 2.50.
-Looking the token up first, and logging the claim beside the decision, would hide most of that. It would miss two uses at one instant, and is not built.
+Looking the token up first, and logging the claim beside the decision, would hide most of that. It would miss two uses at one instant. [Twin claims](../twin-claims.md) hide it and don't.
 
 **Test.** `TestATokenIsAMismatchOnOtherItemsOfItsTables`.
 
