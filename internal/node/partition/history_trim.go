@@ -128,7 +128,7 @@ func planTrim(disk store.Reader, st *wire.PartitionState, clockMs uint64) *wire.
 		}
 		disk.Scan(r.span(0, throughUs), true, func(key, value []byte) bool {
 			_, lastUs := parseRowKey(key)
-			if trimmed := (&wire.TrimStep_Run{Home: r.home, Era: r.era, ThroughUs: lastUs}); len(value) > 0 {
+			if trimmed := (&wire.TrimStep_Run{Home: r.home, Era: r.era, ThroughUs: lastUs, Unmarked: r.era == idsEra}); len(value) > 0 {
 				step.Runs = append(step.Runs, trimmed)
 			} else if r.era == h.Era {
 				marks = append(marks, trimmed)
@@ -172,7 +172,9 @@ func applyTrim(w store.Writer, st *wire.PartitionState, step *wire.TrimStep) {
 		}
 	}
 	h := st.History
-	releaseTrimmed(h, step)
+	if dropsUnshipped(h, step) {
+		BreakWindow(st)
+	}
 	h.Volumes = slices.DeleteFunc(h.Volumes, func(v *wire.HistoryVolume) bool { return trims(step, h, v) })
 	if h.OldestEra = step.OldestEra; len(step.Runs) > 0 {
 		st.TimestampUs++
