@@ -1,6 +1,9 @@
 package replica
 
-import "time"
+import (
+	"bytes"
+	"time"
+)
 
 const (
 	// A second follower is asked to confirm a read once the first has taken twice its usual time, and this much more.
@@ -20,7 +23,7 @@ type AnswerTimer struct {
 
 	sent    time.Duration // the one that is being timed, or else the last
 	awaited *follower     // nil once that has answered
-	round   uint64
+	context []byte
 }
 
 // usual disregards a single slow answer.
@@ -41,18 +44,18 @@ func (t *AnswerTimer) patience() time.Duration { return 2*t.usual() + secondAskA
 func (t *AnswerTimer) stale(now time.Duration) bool { return t.sent == 0 || now-t.sent >= retimeAfter }
 
 // asked takes a heartbeat that confirms reads. One that has long been awaited may have been lost, and gives way.
-func (t *AnswerTimer) asked(now time.Duration, f *follower, round uint64) {
+func (t *AnswerTimer) asked(now time.Duration, f *follower, context []byte) {
 	if t.awaited != nil && t.stale(now) {
 		t.latest, t.before, t.awaited = now-t.sent, now-t.sent, nil
 	}
 	if t.awaited == nil {
-		t.sent, t.awaited, t.round = now, f, round
+		t.sent, t.awaited, t.context = now, f, context
 	}
 }
 
-// answered takes the answer to one.
-func (t *AnswerTimer) answered(now time.Duration, f *follower, round uint64) {
-	if t.awaited == f && t.round == round {
+// answered takes an answer to any heartbeat.
+func (t *AnswerTimer) answered(now time.Duration, f *follower, context []byte) {
+	if t.awaited == f && bytes.Equal(t.context, context) {
 		t.latest, t.before, t.awaited = now-t.sent, t.latest, nil
 	}
 }

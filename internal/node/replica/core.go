@@ -65,6 +65,7 @@ func newCore(host Host, owner Owner, name Name, record *wire.ReplicaRecord, stat
 		PreVote:                   true,
 		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             host.LogLimits().InFlight / 8, // an entry that is larger goes alone
 		MaxInflightMsgs:           maxInflightAppends,

@@ -201,15 +201,6 @@ func (e *election) renewGrant(now time.Duration, from uint64, m *wire.RaftMessag
 	}
 }
 
-// onlyAsksForReads reports whether a message is a question for reads (reads.go), from a leader that the replica follows and has granted all that it asks.
-func (e *election) onlyAsksForReads(from uint64, m *wire.RaftMessage) bool {
-	if raftpb.MessageType(m.Type) != raftpb.MsgHeartbeat || !asksForReads(m) || m.Commit != 0 || !e.grant.covers(from, m) {
-		return false
-	}
-	status := e.raft.BasicStatus()
-	return status.Lead == from && status.GetTerm() == m.Term
-}
-
 // bound reports whether a leader whose node is alive may be counting on this replica.
 func (e *election) bound() bool {
 	leader := e.contacts.find(e.grant.leader)

@@ -30,7 +30,7 @@ const (
 type followers struct {
 	*core
 	list  []*follower
-	round uint64 // of doubt (lease.go)
+	round uint64 // of doubt (lease.go), or of reads that Raft won't confirm (reads.go)
 	// The group is short if the followers that are up to date, or have room, make no majority. One that is full and behind is then needed.
 	short      bool
 	shortSince time.Duration // or zero; short follows it after a while
@@ -44,8 +44,7 @@ type follower struct {
 	// It is confirmed once it has accepted this leader during its node's present epoch, by answering in this round or later.
 	confirmed    bool
 	epoch, round uint64
-	answered     uint64 // the latest round of reads that it has answered (reads.go)
-	toAsk        bool   // about the latest of those, at the end of the Flush, if that is unconfirmed
+	answered     uint64 // the latest round that it has repeated
 	// It has caught up only when it reaches where the log ended when it was last doubted.
 	catchUpTo  uint64
 	progressed bool          // since the last inspection
@@ -97,6 +96,7 @@ func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
 		f.confirmed, f.epoch = true, fs.host.Peer(fs.member(f).Address).Epoch
 	}
 	f.unanswered, f.silent, f.fullness, f.crowded = 0, false, m.Fullness, m.Crowded
+	f.answered = max(f.answered, m.Round)
 	if logged = raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match; logged {
 		f.match, f.progressed, f.stalled = m.Index, true, false
 		f.backlog.stuckSince = 0
@@ -181,13 +181,13 @@ func (fs *followers) quorum(test func(*follower) bool) bool {
 	}) == 1
 }
 
-// answeredRound returns the latest round of reads in which a majority has accepted the leader, which has begun so many.
-func (fs *followers) answeredRound(started uint64) uint64 {
+// answeredRound returns the latest round in which a majority has accepted the leader.
+func (fs *followers) answeredRound() uint64 {
 	return uint64(Majority(fs.state.Desc, func(m *wire.Member) int64 {
 		if f := fs.find(m.Replica); f != nil {
 			return int64(f.answered)
 		}
-		return int64(started)
+		return int64(fs.round)
 	}))
 }
 
@@ -214,6 +214,13 @@ func (fs *followers) quickest(now time.Duration, except *follower) (best *follow
 		}
 	}
 	return best
+}
+
+// askOnly has the next heartbeats withheld from all but the chosen follower, and those whose timers pass the test.
+func (fs *followers) askOnly(chosen *follower, also func(*AnswerTimer) bool) {
+	for _, f := range fs.list {
+		f.passedOver = f != chosen && !also(fs.timer(f))
+	}
 }
 
 // haveRoom reports whether the leader and enough followers that take entries to make a majority have disks less full than the limit.

@@ -86,8 +86,9 @@ func (g *grant) namesTransferee(m *wire.RaftMessage) bool {
 }
 
 // roundOf returns the round that a follower's outgoing message names, or zero.
-func (g *grant) roundOf(m *wire.RaftMessage) uint64 {
-	if isAnswer(raftpb.MessageType(m.Type)) && m.Term == g.term || fromTransferee(m) && m.Term == g.term+1 {
+func (g *grant) roundOf(m *raftpb.Message) uint64 {
+	asTransferee := m.GetType() == raftpb.MsgVote && len(m.Context) > 0
+	if isAnswer(m.GetType()) && m.GetTerm() == g.term || asTransferee && m.GetTerm() == g.term+1 {
 		return g.round
 	}
 	return 0

@@ -27,29 +27,15 @@ func sendersTerm(m *wire.RaftMessage) uint64 {
 	return m.Term
 }
 
-// A raftEnvelope is a message on its way out, with all its parts in one allocation.
-type raftEnvelope struct {
-	wire.RaftMessage
-	outer   wire.PeerMessage
-	kind    wire.PeerMessage_Raft
-	context [8]byte
-}
-
-func newEnvelope() *raftEnvelope {
-	m := new(raftEnvelope)
-	m.outer.Kind, m.kind.Raft = &m.kind, &m.RaftMessage
-	return m
-}
-
-func messageToWire(m *raftpb.Message) *raftEnvelope {
-	out := newEnvelope()
-	out.Type, out.Term, out.LogTerm, out.Index = int32(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex()
-	out.Commit, out.Reject, out.RejectHint, out.Context = m.GetCommit(), m.GetReject(), m.GetRejectHint(), m.Context
+func messageToWire(m *raftpb.Message) *wire.RaftMessage {
+	out := &wire.RaftMessage{
+		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
+		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
+	}
 	if len(m.Entries) > 0 {
-		entries := make([]wire.LogEntry, len(m.Entries))
 		out.Entries = make([]*wire.LogEntry, len(m.Entries))
 		for i, e := range m.Entries {
-			entries[i], out.Entries[i] = entryToWire(e), &entries[i]
+			out.Entries[i] = entryToWire(e)
 		}
 	}
 	return out
@@ -73,18 +59,14 @@ func messageFromWire(from, to uint64, m *wire.RaftMessage) *raftpb.Message {
 	return &in.Message
 }
 
-func entryToWire(e *raftpb.Entry) wire.LogEntry {
-	return wire.LogEntry{Term: e.GetTerm(), Membership: e.GetType() != raftpb.EntryNormal, Data: e.Data}
+func entryToWire(e *raftpb.Entry) *wire.LogEntry {
+	return &wire.LogEntry{Term: e.GetTerm(), Membership: e.GetType() != raftpb.EntryNormal, Data: e.Data}
 }
 
 func entryFromWire(e *wire.LogEntry, index uint64) *raftpb.Entry {
-	entry := &struct {
-		raftpb.Entry
-		index uint64
-	}{index: index}
-	entry.Term, entry.Index, entry.Data = &e.Term, &entry.index, e.Data
+	entry := &raftpb.Entry{Term: &e.Term, Index: &index, Data: e.Data}
 	if e.Membership {
 		entry.Type = raftpb.EntryConfChangeV2.Enum()
 	}
-	return &entry.Entry
+	return entry
 }

@@ -4,9 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3"
 
-	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
 )
 
@@ -16,16 +15,17 @@ import (
 // Rounds overlap: were there one at a time, a hot key would keep one always under way,
 // and every neighbour's read would wait for that one and then for its own.
 //
-// The leader and one follower are a majority, so only the quickest is asked, and the others if it is late.
-// A later round's answer confirms the earlier ones.
+// The leader and one follower are a majority, so only the quickest is asked, and the others if it is late. To Raft,
+// which counts the answers, the heartbeats that are withheld are merely lost. A later round's answer confirms the earlier ones.
 //
-// The question is a heartbeat whose context is the round, and which says nothing else. Raft would answer it, and only in the leader's term.
-// But it changes no state, so both ends leave the library out: that took three of its Readys for each round (journal/reads-outside-raft.md).
+// Raft confirms nothing for a leader that has yet to commit an entry. One that is read-only (undecided.go) counts the
+// answers itself, by the number of the followers' round, which its messages name and their answers repeat.
 type reads struct {
 	started, confirmed uint64
 	wanted             bool
-	pending            []readRound   // unconfirmed, or waiting for the log to be applied
+	unapplied          []readRound   // confirmed, and waiting for the log to be applied
 	inspected          uint64        // the latest round started before the last inspection
+	unestablished      []ownRound    // unconfirmed, and begun while the leader was read-only
 	owedSince          time.Duration // since when a round has been under way and none confirmed, or zero
 
 	lastAsked *follower // for the latest round, if that has no second ask yet
@@ -39,14 +39,10 @@ type secondAsk struct {
 	due   time.Duration // zero if there is none
 }
 
-// A readRound's reads must see the log up to its index.
 type readRound struct{ round, index uint64 }
 
-// asksForReads reports whether a message is the question of a round, or the answer to one.
-func asksForReads(m *wire.RaftMessage) bool {
-	t := raftpb.MessageType(m.Type)
-	return (t == raftpb.MsgHeartbeat || t == raftpb.MsgHeartbeatResp) && len(m.Context) == 8
-}
+// An ownRound is confirmed once a majority has answered in that round of the followers', or a later one.
+type ownRound struct{ round, followersRound uint64 }
 
 func (q *reads) waiting() bool { return q.confirmed < q.started }
 
@@ -63,28 +59,31 @@ func (q *reads) join() uint64 {
 	return q.started + 1
 }
 
-// start begins a round if one is wanted, and reports whether it was.
-func (q *reads) start(index uint64) bool {
+// start begins a round if one is wanted, and returns the context for Raft's ReadIndex, or nil.
+// The term tells the round from one of an earlier term that Raft still remembers.
+func (q *reads) start(term uint64) []byte {
 	if !q.wanted {
-		return false
+		return nil
 	}
 	q.wanted = false
 	q.started++
-	q.pending = append(q.pending, readRound{q.started, index})
-	return true
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), term), q.started)
 }
 
-// confirm takes the latest round that a majority has answered, and returns the latest whose reads may now be answered, or zero.
-func (q *reads) confirm(answered, applied uint64) (round uint64) {
-	if answered > q.confirmed {
-		invariant.Hold(answered <= q.started, "only a round that this leader began is confirmed")
-		q.confirmed, q.owedSince = answered, 0
+// confirm takes what Raft has confirmed, and returns the latest round whose reads may now be answered, or zero.
+func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round uint64) {
+	for _, s := range states {
+		if binary.BigEndian.Uint64(s.RequestCtx) == term {
+			q.confirmed, q.owedSince = binary.BigEndian.Uint64(s.RequestCtx[8:]), 0
+			invariant.Hold(q.confirmed <= q.started, "only a round that this leader began is confirmed")
+			q.unapplied = append(q.unapplied, readRound{q.confirmed, s.Index})
+		}
 	}
 	ready := 0
-	for ; ready < len(q.pending) && q.pending[ready].round <= q.confirmed && q.pending[ready].index <= applied; ready++ {
-		round = q.pending[ready].round
+	for ; ready < len(q.unapplied) && q.unapplied[ready].index <= applied; ready++ {
+		round = q.unapplied[ready].round
 	}
-	q.pending = append(q.pending[:0], q.pending[ready:]...)
+	q.unapplied = append(q.unapplied[:0], q.unapplied[ready:]...)
 	return round
 }
 
@@ -115,31 +114,26 @@ func (l *Leader) Silence(now time.Duration) Silence {
 	return s
 }
 
-// startReadRound comes after the Readys of a Flush, when the commit index is at least any that a follower has been told.
-// A leader that is read-only (undecided.go) waits for no entry: none that is left changes what its reads ask for.
 func (l *Leader) startReadRound(now time.Duration) {
-	var index uint64
-	if l.established {
-		index = l.commit
-	}
-	if !l.reads.start(index) {
+	context := l.reads.start(l.term)
+	if context == nil {
 		return
 	}
-	first := l.followers.quickest(now, nil)
-	l.reads.lastAsked = first
-	for _, f := range l.followers.list {
-		f.toAsk = f.toAsk || first == nil || f == first || l.followers.timer(f).stale(now)
+	if !l.established {
+		l.followers.round++
+		l.reads.unestablished = append(l.reads.unestablished, ownRound{l.reads.started, l.followers.round})
+		l.raft.Tick()
+		return
 	}
+	if l.reads.lastAsked = l.followers.quickest(now, nil); l.reads.lastAsked != nil {
+		l.followers.askOnly(l.reads.lastAsked, func(t *AnswerTimer) bool { return t.stale(now) })
+	}
+	l.raft.ReadIndex(context)
 }
 
-// awaitReads ends a Flush. It tells the owner what is confirmed, sees to the second ask, and once that is done with, sets one for the latest round.
+// awaitReads ends a Flush. It sees to the second ask, and once that is done with, sets one for the latest round.
 func (l *Leader) awaitReads(now time.Duration) {
 	q := &l.reads
-	if len(q.pending) > 0 {
-		if round := q.confirm(l.followers.answeredRound(q.started), l.state.Applied); round != 0 {
-			l.owner.Confirmed(round)
-		}
-	}
 	if q.waiting() && q.owedSince == 0 {
 		q.owedSince = now
 	}
@@ -163,26 +157,24 @@ func (l *Leader) askAgain(now time.Duration) {
 	} else if t := l.followers.timer(second); t.expected(now) > t.patience() {
 		q.secondAsk.due = now + t.expected(now)
 	} else {
-		q.secondAsk, q.lastAsked, second.toAsk = secondAsk{}, nil, true
+		q.secondAsk, q.lastAsked = secondAsk{}, nil
+		l.followers.askOnly(second, func(*AnswerTimer) bool { return false })
+		l.raft.Tick() // its heartbeats name the latest round
 	}
 }
 
-// ask passes on a question for each follower that is to be asked about the latest round.
-func (q *reads) ask(now time.Duration, fs *followers, send func(to uint64, m *raftEnvelope)) {
-	for _, f := range fs.list {
-		if f.toAsk && q.waiting() {
-			fs.timer(f).asked(now, f, q.started)
-			send(f.id, newReadMessage(raftpb.MsgHeartbeat, fs.term, q.started))
-		}
-		f.toAsk = false
+// confirmByRaft tells the owner of the rounds that Raft has confirmed.
+func (q *reads) confirmByRaft(c *core, states []raft.ReadState) {
+	if round := q.confirm(c.term, c.state.Applied, states); round != 0 {
+		c.owner.Confirmed(round)
 	}
 }
 
-// roundIn returns the round that a question or an answer names.
-func roundIn(m *wire.RaftMessage) uint64 { return binary.LittleEndian.Uint64(m.Context) }
-
-func newReadMessage(t raftpb.MessageType, term, round uint64) *raftEnvelope {
-	m := newEnvelope()
-	m.Type, m.Term, m.Context = int32(t), term, binary.LittleEndian.AppendUint64(m.context[:0], round)
-	return m
+// confirmOwn waits for no entry to be applied: none that is left changes what those reads ask for.
+func (q *reads) confirmOwn(fs *followers, owner Owner) {
+	for len(q.unestablished) > 0 && q.unestablished[0].followersRound <= fs.answeredRound() {
+		round := q.unestablished[0].round
+		q.unestablished, q.confirmed, q.owedSince = q.unestablished[1:], max(q.confirmed, round), 0
+		owner.Confirmed(round)
+	}
 }

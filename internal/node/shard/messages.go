@@ -107,9 +107,8 @@ func (s *Shard) newestDescriptor(table, partition uint64) *wire.Descriptor {
 }
 
 func (g *group) receive(from *wire.Identity, m *wire.PeerMessage) {
-	if !g.replica.Receive(g.s.now, from, m) {
-		g.s.runQueue.add(g)
-	}
+	g.replica.Receive(g.s.now, from, m)
+	g.s.runQueue.add(g)
 }
 
 func (s *Shard) deliverToAbsent(from *wire.Identity, m *wire.PeerMessage) {
