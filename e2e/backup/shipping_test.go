@@ -140,11 +140,11 @@ func TestShippingLeavesNoGapThroughFaults(t *testing.T) {
 	y := startShipyard(t, 3, 4, "300ms")
 	controls, nodes := y.Members(cluster.Control), y.Members(cluster.Node)
 	y.writeSecond()
-	check(t, y.operator.Split(y.ctx, shippedTable, 1<<60))
+	y.await("the table has split", func() bool { return y.operator.Split(y.ctx, shippedTable, 1<<60) == nil })
 	nodes[0].Kill()
 	y.writeSecond()
 	check(t, nodes[0].Start())
-	check(t, y.operator.Merge(y.ctx, shippedTable, 1<<60))
+	y.await("the table has merged", func() bool { return y.operator.Merge(y.ctx, shippedTable, 1<<60) == nil })
 	y.awaitShipped(y.writeSecond())
 
 	// The store goes away, as a folder does that is no longer mounted.

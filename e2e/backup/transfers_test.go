@@ -273,6 +273,7 @@ func TestAnImportKeepsEachKeysLastLineAndSaysWhatItLeftOut(t *testing.T) {
 	if items := s.scan("scores"); takeCount(items, "ann", 0) != 3 || takeCount(items, "bob", 0) != 2 || len(items) > 0 {
 		t.Errorf("the table has %v", s.scan("scores"))
 	}
+	s.await("its index is filled", func() bool { return s.describe("scores").GlobalSecondaryIndexes[0].IndexStatus == "ACTIVE" })
 	if indexed, err := s.db.Scan(s.ctx, &dynamodb.ScanInput{TableName: new("scores"), IndexName: new("by-n")}); err != nil || indexed.Count != 2 {
 		t.Errorf("its index has %v: %v", indexed, err)
 	}
