@@ -30,7 +30,7 @@ The trial's cache was eight times as large, and the benchmark's items happened t
 
 **Writes gather for 250 ms or 4 MiB**, and not 100 ms or 1 MiB. A busy item is then inserted, flushed and compacted fewer times. A batch that bypasses the layer waits for a longer drain, but only one of over 1 MiB now does.
 
-[Reads are confirmed outside the library](reads-outside-raft.md).
+The builds that are timed below also [confirmed reads outside the library](reads-outside-raft.md), unless they say otherwise. That was taken out again.
 
 ## Each change by itself
 

@@ -1,6 +1,8 @@
 # Confirming reads without the Raft library
 
-**Decision.** A leader sends a read's heartbeat itself, and counts the answers itself. A follower whose state the heartbeat can't change answers at once, and takes no turn.
+**Decision.** This was built, and taken out again. It is [a patch](../experiments/cheaper-nodes/reads-outside-raft.patch), and the rest of this page describes that.
+
+A leader sends a read's heartbeat itself, and counts the answers itself. A follower whose state the heartbeat can't change answers at once, and takes no turn.
 
 ## The problem
 
@@ -26,7 +28,9 @@ A read's heartbeat has no commit index. So the follower that confirms reads lear
 
 ## What it gains
 
-**Less than the profile promised.** See [the figures](a-third-off-the-nodes.md#productions-shape).
+**Nothing that shows.** In [production's shape](a-third-off-the-nodes.md#productions-shape) the nodes took 434 µs in all three runs, against 428 to 441, though that build also lacked any filter of IDs. At the peak, reads share their rounds anyway.
+
+And it changed the draws of every simulation. Four scenarios then missed their limits for service, and several marked seeds no longer showed their bugs. No answer was wrong. We didn't trace whether the draws or the missing commit index did that, since there was no gain to keep.
 
 ## Not built
 

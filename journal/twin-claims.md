@@ -28,3 +28,5 @@ A twin isn't counted against the ration of claims while its first is under way, 
 
 ## What it gains
 
+In one run of `bench transactions --preset latency` for each build, on an idle machine, the median went from 1.86 times an update's to **1.48. The target of 1.2 is missed**: the claim's round trip to its leader remains.
+

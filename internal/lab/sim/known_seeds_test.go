@@ -21,9 +21,7 @@ type knownFailure struct {
 // knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
-	108:        {"F9", StaysUp},
 	5000900016: {"F9", NotKeptWaiting},
-	9000000015: {"H14", MajorityHasTokens},
 }
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
