@@ -125,4 +125,4 @@ Two later runs gave 1.4 and 5.5, against 1.9, and took 6.8 and 10.7 s, against 1
 Their calms varied severalfold. In the one earlier pair whose time we kept, the backfill took 12 s against 14. On the idle machine the old build's rose 1.7 times, and the new one's run was cut short.
 
 **A zone that returns** ([`returning_test.go.txt`](../experiments/cheaper-repairs/returning_test.go.txt)), with six nodes and a cache of 32 MiB. With 24 partitions, which had missed 0.4 GB, the nodes' memory peaked at 176 to 233 MiB.
-With 240, on six cores of an overloaded machine, it had not caught up when the test's 90 s ran out, in two runs.
+With 240, and 4.4 GB, it peaked at 220 to 281. That was a third run, with no limit on the time: on six cores of an overloaded machine, two had not caught up within 90 s.
