@@ -7,7 +7,7 @@ import (
 	"heatsink/internal/sys/evloop"
 )
 
-// An answer is the end of a request, which has yet to be given to its sender. As a rule that writes a response, which takes 10 µs or more.
+// An answer is the end of a request, which has yet to be given to its sender. As a rule that makes a response, which takes some microseconds.
 type answer struct {
 	to    func(*wire.Reply)
 	reply *wire.Reply
@@ -22,16 +22,15 @@ func give(answers []answer) {
 // An answerer has the event loops give answers. One batch from a node may hold hundreds, so they are
 // shared among the loops, which go on reading meanwhile. Light ones don't wait behind heavy ones, which are a storm's refusals and a crowd's answers.
 type answerer struct {
-	loops        *evloop.Loops
-	light, heavy answerQueue
+	loops *evloop.Loops
+	light lightAnswers
+	heavy heavyAnswers
 }
 
 func (a *answerer) start(loops *evloop.Loops) {
-	// Light ones get as long as a round takes to read, so that they don't pile up.
-	a.light.turn, a.heavy.turn = 400*time.Microsecond, 30*time.Microsecond
 	if a.loops = loops; loops != evloop.None {
 		loops.Add(&a.light)
-		loops.Add(patient{&a.heavy})
+		loops.AddLast(&a.heavy)
 	}
 }
 
@@ -45,34 +44,40 @@ func (a *answerer) take(answers []answer) bool {
 		for alike < len(answers) && a.queueOf(answers[alike]) == to {
 			alike++
 		}
-		to.add(answers[:alike]...)
+		to.Add(answers[:alike]...)
 		answers = answers[alike:]
 	}
 	a.loops.Notify()
 	return true
 }
 
-func (a *answerer) queueOf(of answer) *answerQueue {
+func (a *answerer) queueOf(of answer) *evloop.Line[answer] {
 	if of.reply.Status == wire.Reply_DONE && of.reply.GatherNs == 0 {
-		return &a.light
+		return &a.light.Line
 	}
-	return &a.heavy
+	return &a.heavy.Line
 }
 
-// An answerQueue is an evloop.Backlog. It needs no bound of its own, since each answer has a client that waits for it.
-type answerQueue struct {
-	fifo[answer]
-	turn time.Duration // for how long a loop works on it in a round
+// These are backlogs. They need no bound of their own, since each answer has a client that waits for it.
+type (
+	lightAnswers struct{ evloop.Line[answer] }
+	heavyAnswers struct{ evloop.Line[answer] }
+)
+
+// Work gives as many as a round can read, so that they don't pile up. Their responses are written afterwards, as a stage of its own.
+func (q *lightAnswers) Work() {
+	var room [evloop.EventsPerRound]answer
+	give(q.Take(room[:]))
 }
 
-func (q *answerQueue) Work() {
+// Work gives a few, since each may write its response at once.
+func (q *heavyAnswers) Work() {
+	const turn = 30 * time.Microsecond
 	var room [4]answer
-	for began := time.Now(); q.Len() > 0 && time.Since(began) < q.turn; {
-		give(q.take(room[:]))
+	for began := time.Now(); q.Line.Len() > 0 && time.Since(began) < turn; {
+		give(q.Take(room[:]))
 	}
 }
 
-// A patient queue starts more loops only once it is long.
-type patient struct{ *answerQueue }
-
-func (p patient) Len() int { return evloop.Patient(p.answerQueue.Len()) }
+// Len starts more loops only once the line is long.
+func (q *heavyAnswers) Len() int { return evloop.Patient(q.Line.Len()) }

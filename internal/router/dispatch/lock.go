@@ -20,7 +20,7 @@ type lock struct {
 	settle  func(now time.Duration) []answer // ends each hold, and returns what is to be given after it
 
 	mu   sync.Mutex
-	left fifo[event] // whoever releases mu sees to these
+	left evloop.Line[event] // whoever releases mu sees to these
 
 	held, waited atomic.Int64 // in all
 }
@@ -44,7 +44,7 @@ func (l *lock) do(f func(now time.Duration)) {
 }
 
 func (l *lock) leaveToHolder(f func(now time.Duration)) {
-	l.left.add(event{f, l.now()})
+	l.left.Add(event{f, l.now()})
 	l.catchUp() // the holder may have gone meanwhile
 }
 
@@ -90,7 +90,7 @@ func (l *lock) leave(entered time.Duration) {
 	for until := now + extraWork; ; entered = now {
 		for l.left.Len() > 0 && now < until {
 			var room [1]event
-			e := l.left.take(room[:])[0]
+			e := l.left.Take(room[:])[0]
 			now = max(now, e.left)
 			l.waited.Add(int64(now - e.left))
 			e.do(now)

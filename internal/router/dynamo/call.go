@@ -23,7 +23,7 @@ import (
 // given to the Backend may point into one.
 //
 // It goes in steps, each of which returns the call's error, or nil once it has written
-// the response to out, or errMustWait, errSent or a tableGone.
+// the response to out, or errMustWait, errReady, errSent or a tableGone.
 type call struct {
 	server *Server
 	http   *httpd.Exchange
@@ -62,6 +62,7 @@ type call struct {
 	projection expr.Projection
 	sent       *wire.Request // no longer its own, and only to be read
 	reply      *wire.Reply
+	transmit   func(*call) error
 	conclude   func(*call) error
 
 	scratch
@@ -73,12 +74,15 @@ type scratch struct {
 	shed       refusal
 	quoter     jx.Writer
 	onReply    func(*wire.Reply) // its own replied
+	onward     func()            // takes the step transmit
 	clientGone func() bool       // asks its present exchange
 }
 
 var (
 	// errMustWait ends a step that has had no effect, and can't go on without waiting or working for long.
 	errMustWait = errors.New("the call needs a goroutine")
+	// errReady ends a step that leaves nothing to do but transmit. See httpd.Exchange.Onward.
+	errReady = errors.New("the call is ready to be sent")
 	// errSent ends a step that has given the call away. It may have been finished and reused already.
 	errSent = errors.New("the call awaits its reply")
 )
@@ -96,18 +100,22 @@ func (s *Server) newCall(x *httpd.Exchange) *call {
 	if !reused {
 		c = new(call)
 		c.onReply = c.replied
+		c.onward = func() { c.resume(c.transmit) }
 		c.clientGone = func() bool { return c.http.ClientGone() }
 	}
 	c.server, c.http, c.start, c.body, c.out = s, x, x.Arrived, x.Body, x.Out
 	return c
 }
 
-// run takes a step, and reports whether the response is now to be sent.
+// run takes a step, and returns what an httpd.Handler does.
 func (c *call) run(step func(*call) error) (answered bool) {
 	err := c.guarded(step)
 	switch err {
 	case errSent:
 		return false
+	case errReady:
+		c.http.Onward = c.onward
+		return true
 	case errMustWait:
 		c.runAside((*call).begin)
 		return false
@@ -148,7 +156,14 @@ func (c *call) run(step func(*call) error) (answered bool) {
 
 // resume takes a step after the first, for which httpd isn't waiting.
 func (c *call) resume(step func(*call) error) {
-	if x := c.http; c.run(step) {
+	switch x, onALoop := c.http, !c.mayWait; {
+	case !c.run(step):
+	case x.Onward != nil:
+		x.Onward = nil
+		c.onward()
+	case onALoop:
+		x.FinishInTurn()
+	default:
 		x.Finish()
 	}
 }
@@ -176,8 +191,11 @@ func (c *call) send(compiled *wire.Request, conclude func(*call) error) error {
 	compiled.Hash, compiled.Timed = c.table.hash(compiled.Key), c.wantsTiming()
 	compiled.CameOn(c.http.Connection())
 	c.server.pacer.noteCompany(c.start)
-	sendFor(c, &c.table, compiled, c.onReply)
-	return errSent
+	c.transmit = func(c *call) error {
+		sendFor(c, &c.table, c.sent, c.onReply)
+		return errSent
+	}
+	return errReady
 }
 
 // replied may be holding up the replies to other calls.

@@ -13,7 +13,7 @@ import (
 const (
 	// smallWork takes about as long as writing a response. A request of up to this size is handled as it is read.
 	smallWork = 2 << 10
-	// workPerRound, under 100 µs, is how long a loop works on the backlog before it looks for new requests.
+	// workPerRound, under 100 µs, is how long a lone loop works on the backlog before it looks for new requests.
 	workPerRound = 4 * smallWork
 )
 
@@ -22,42 +22,37 @@ const (
 // To put a connection here takes next to no time, so in a flood it is here that the flooding connections
 // wait, and not in the kernel's list, where other clients and the nodes' replies would wait behind them.
 type backlog struct {
+	loops   *evloop.Loops
 	mu      sync.Mutex
-	waiting queue.Queue[chore]
+	waiting queue.Queue[evloop.Stage]
 	len     atomic.Int32
-}
-
-// A chore is the next thing to do for a connection.
-type chore struct {
-	do func(*conn)
-	of *conn
 }
 
 // Each size of larger request has a flow too. A refusal's client loses least by waiting, and an unread request may yet be a bystander's.
 var unread, refusals = queue.Flow{}, queue.Flow{Hot: true}
 
-func (b *backlog) readLater(c *conn) { b.add(unread, smallWork, chore{(*conn).takeUp, c}) }
+func (b *backlog) readLater(c *conn) { b.add(unread, smallWork, toRead{c}) }
 
-func (b *backlog) replyLater(c *conn) { b.add(refusals, smallWork, chore{(*conn).reply, c}) }
+func (b *backlog) replyLater(c *conn) { b.add(refusals, smallWork, toReply{c}) }
 
 func (b *backlog) handleLater(c *conn) {
 	size := len(c.x.Body)
-	b.add(queue.Flow{ID: uint64(bits.Len(uint(size)))}, size, chore{(*conn).handleAndReply, c})
+	b.add(queue.Flow{ID: uint64(bits.Len(uint(size)))}, size, toHandleLarge{c})
 }
 
 // add is for a loop.
-func (b *backlog) add(flow queue.Flow, work int, c chore) {
+func (b *backlog) add(flow queue.Flow, work int, chore evloop.Stage) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.waiting.Push(queue.Request{Flow: flow, Cost: int64(work)}, c)
+	b.waiting.Push(queue.Request{Flow: flow, Cost: int64(work)}, chore)
 	b.count()
 }
 
 // take appends a round's work.
-func (b *backlog) take(chores []chore) []chore {
+func (b *backlog) take(chores []evloop.Stage, work int) []evloop.Stage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for enough := max(0, b.waiting.Cost()-workPerRound); b.waiting.Cost() > enough; {
+	for enough := max(0, b.waiting.Cost()-int64(work)); b.waiting.Cost() > enough; {
 		c, _ := b.waiting.Pop()
 		chores = append(chores, c)
 	}
@@ -73,10 +68,8 @@ func (b *backlog) count() {
 // Len implements evloop.Backlog.
 func (b *backlog) Len() int { return int(b.len.Load()) }
 
-// Work implements evloop.Backlog.
+// Work implements evloop.Backlog. The more loops there are, the more each takes, and new requests are still looked for as often.
 func (b *backlog) Work() {
-	var room [workPerRound / smallWork]chore
-	for _, c := range b.take(room[:0]) {
-		c.do(c.of)
-	}
+	var room [evloop.EventsPerRound]evloop.Stage
+	evloop.Finish(b.take(room[:0], workPerRound*b.loops.Awake()))
 }

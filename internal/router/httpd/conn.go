@@ -165,9 +165,22 @@ func (c *conn) serve() bool {
 }
 
 // handle shows the request to the handler. Unless that answers it, the caller no longer owns the exchange.
-func (c *conn) handle() (answered bool) {
+func (c *conn) handle() (answered bool) { return c.show() && !c.passOn() }
+
+// show returns false if the handler has taken the exchange.
+func (c *conn) show() bool {
 	c.phase.Store(serving)
 	return c.server.Handler(c.x)
+}
+
+// passOn returns true if the handler takes it now.
+func (c *conn) passOn() bool {
+	onward := c.x.Onward
+	if onward != nil {
+		c.x.Onward = nil
+		onward()
+	}
+	return onward != nil
 }
 
 func (c *conn) beginResponse() {

@@ -29,6 +29,9 @@ type Exchange struct {
 	Out    []byte // the response's body; empty at first, but with room
 	// Heavy says that the request was part of a flood or a crowd. Its connection's next one is read after those of others.
 	Heavy bool
+	// Onward is the rest of a handler's work, which takes the exchange as a handler that returns false does.
+	// A loop calls it once it has handled the round's other requests, so it is the place to use what all requests share.
+	Onward func()
 
 	conn     *conn
 	in       *bufio.Reader
@@ -121,6 +124,16 @@ func (x *Exchange) Finish() {
 		c.finished <- struct{}{}
 	} else {
 		c.reply()
+	}
+}
+
+// FinishInTurn is Finish for a caller that is as a rule on a loop, and has more exchanges to finish. Their responses are written after the last.
+func (x *Exchange) FinishInTurn() {
+	if c := x.conn; c.attended || x.Heavy {
+		x.Finish()
+	} else {
+		c.server.responses.Add(c)
+		c.server.Loops.Notify()
 	}
 }
 

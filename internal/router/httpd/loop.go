@@ -25,7 +25,7 @@ func (c *conn) adopt() (err error) {
 
 // Ready implements evloop.Watcher. Whether a request is part of a flood is known only once it has been read and its signature checked, which is half
 // the work of refusing it. What can be known sooner is that its connection's last one was.
-func (c *conn) Ready(hungUp bool) {
+func (c *conn) Ready(hungUp bool) evloop.Stage {
 	if hungUp {
 		c.polled.hungUp.Store(true)
 	}
@@ -34,17 +34,64 @@ func (c *conn) Ready(hungUp bool) {
 	case c.heavy:
 		c.server.backlog.readLater(c)
 	default:
-		c.takeUp()
+		return toRead{c}.Do()
 	}
+	return nil
 }
 
-// takeUp reads a request. It handles a small one at once, and leaves any other, or a refusal that is to be written, in the backlog.
-func (c *conn) takeUp() {
+// The stages of a request on a loop. A small one is read, handled and passed on. Any other, or a refusal that is to be written, waits in the backlog.
+type (
+	toRead        struct{ *conn }
+	toHandle      struct{ *conn }
+	toPassOn      struct{ *conn }
+	toHandleLarge struct{ *conn }
+	toReply       struct{ *conn }
+)
+
+func (c toRead) Do() evloop.Stage {
 	switch {
 	case !c.step():
 	case len(c.x.Body) > smallWork:
-		c.server.backlog.handleLater(c)
-	case c.handle():
-		c.server.backlog.replyLater(c)
+		c.server.backlog.handleLater(c.conn)
+	default:
+		return toHandle(c)
+	}
+	return nil
+}
+
+func (c toHandle) Do() evloop.Stage {
+	if c.show() {
+		return toPassOn(c)
+	}
+	return nil
+}
+
+func (c toPassOn) Do() evloop.Stage {
+	if !c.passOn() {
+		c.server.backlog.replyLater(c.conn)
+	}
+	return nil
+}
+
+func (c toHandleLarge) Do() evloop.Stage {
+	c.handleAndReply()
+	return nil
+}
+
+func (c toReply) Do() evloop.Stage {
+	c.reply()
+	return nil
+}
+
+// responses are those to ordinary requests, which a loop has made and is about to write. They are an evloop.Backlog.
+type responses struct{ evloop.Line[*conn] }
+
+// Work writes as many as a round can read, but a few at a time, so that other loops can help with a burst.
+func (r *responses) Work() {
+	var room [8]*conn
+	for left := evloop.EventsPerRound; left > 0 && r.Len() > 0; left -= len(room) {
+		for _, c := range r.Take(room[:]) {
+			c.reply()
+		}
 	}
 }

@@ -33,7 +33,7 @@ import (
 //
 // It returns true if it has filled in the response already. That needed nothing of the cluster, so it is a
 // refusal or a rejection, and is sent once other requests have been seen to. Otherwise it must call
-// [Exchange.Finish], once, from any goroutine.
+// [Exchange.Finish], once, from any goroutine. It also returns true if it has set [Exchange.Onward].
 type Handler func(*Exchange) (answered bool)
 
 // Limits bound what clients can take.
@@ -77,8 +77,9 @@ type Server struct {
 	// Loops serve the connections that have proved themselves. With none, each has a goroutine.
 	Loops *evloop.Loops
 
-	backlog backlog
-	roster  *roster
+	backlog   backlog
+	responses responses
+	roster    *roster
 }
 
 // Serve answers clients until the context ends, and returns once their requests have been answered.
@@ -88,7 +89,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	limitUnsent(listener)
 	s.roster = newRoster(s.Limits, fdtable.Reserve(s.Limits.Connections+spareFiles))
 	if s.Loops != evloop.None {
-		s.Loops.Add(&s.backlog)
+		s.backlog.loops = s.Loops
+		s.Loops.Add(&s.responses)
+		s.Loops.AddLast(&s.backlog)
 	}
 	defer s.roster.drain()
 	lobby := newLobby(s.roster, s.admit)

@@ -114,12 +114,13 @@ type adopted struct {
 }
 
 // Ready implements evloop.Watcher.
-func (a *adopted) Ready(hungUp bool) {
+func (a *adopted) Ready(hungUp bool) evloop.Stage {
 	if hungUp {
 		a.hungUp.Store(true)
 	}
 	a.reader.Load().Wake()
 	wait.Wake(a.writable)
+	return nil
 }
 
 func (a *adopted) close() {

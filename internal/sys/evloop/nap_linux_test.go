@@ -27,7 +27,10 @@ func (m *metronome) set(first, every time.Duration) {
 	_ = unix.TimerfdSettime(m.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(first)), Interval: unix.NsecToTimespec(int64(every))}, nil)
 }
 
-func (m *metronome) Ready(bool) { readTimer(uintptr(m.fd)) }
+func (m *metronome) Ready(bool) Stage {
+	readTimer(uintptr(m.fd))
+	return nil
+}
 
 // BenchmarkAGoroutineBesideNaps times how late a goroutine hears from Go's own poller, soon after a sleeping loop has begun to nap.
 func BenchmarkAGoroutineBesideNaps(b *testing.B) {

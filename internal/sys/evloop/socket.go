@@ -60,7 +60,8 @@ func Control(socket syscall.Conn, use func(fd int) error) (err error) {
 
 // A Watcher is told, on a loop, whenever its socket may have become ready to read or to write. It is told only of changes,
 // so the end of the connection may come with the last data, and bring no call of its own. Two loops may call it at once.
-type Watcher interface{ Ready(hungUp bool) }
+// It returns what is to be done once the round's other sockets have been read, or nil.
+type Watcher interface{ Ready(hungUp bool) Stage }
 
 // A Socket is one that the loops have taken from Go's own poller, which would wake a thread for every packet too.
 // Its owner must see to it that nobody uses the descriptor during Close, or after.

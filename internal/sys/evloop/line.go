@@ -1,4 +1,4 @@
-package dispatch
+package evloop
 
 import (
 	"slices"
@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 )
 
-// A fifo is a queue for many goroutines. Its length costs no lock.
-type fifo[T any] struct {
+// A Line is a queue for many goroutines. Its length costs no lock.
+type Line[T any] struct {
 	len atomic.Int32
 
 	mu    sync.Mutex
@@ -15,17 +15,19 @@ type fifo[T any] struct {
 	taken int // of those
 }
 
-func (q *fifo[T]) Len() int { return int(q.len.Load()) }
+// Len counts the items.
+func (q *Line[T]) Len() int { return int(q.len.Load()) }
 
-func (q *fifo[T]) add(items ...T) {
+// Add puts items at the end.
+func (q *Line[T]) Add(items ...T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.items = append(q.items, items...)
 	q.len.Add(int32(len(items)))
 }
 
-// take fills as much of the room as it can, with the oldest.
-func (q *fifo[T]) take(room []T) []T {
+// Take fills as much of the room as it can, with the oldest.
+func (q *Line[T]) Take(room []T) []T {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	n := copy(room, q.items[q.taken:])
