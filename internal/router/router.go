@@ -59,7 +59,8 @@ func Run(ctx context.Context, cfg Config) error {
 	go cluster.Follow(behind)
 	keeper := client.KeepLevel(nil)
 	cores := cmp.Or(cfg.Door.Cores, runtime.GOMAXPROCS(0))
-	if cfg.Door.Loops, err = evloop.Start(cores - cores/4); err != nil { // the rest are for new connections
+	// Beyond four, every other core is left to new connections and costly requests. A smaller router needs all of its cores at its peak.
+	if cfg.Door.Loops, err = evloop.Start(cores - max(0, cores-4)/2); err != nil {
 		return err
 	}
 	defer cfg.Door.Loops.Close()
