@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -99,4 +100,73 @@ func TestConnectionsThatWereJustRefusedAreReadLast(t *testing.T) {
 	}
 	suspect.expect(200, "first")
 	other.expect(200, "second")
+}
+
+// echoOnward leaves its answer to Onward, and tells of both steps.
+func echoOnward(tell func(step string, x *Exchange)) Handler {
+	return func(x *Exchange) bool {
+		tell("handle", x)
+		x.Onward = func() {
+			if tell("onward", x); echo(x) {
+				x.FinishInTurn()
+			}
+		}
+		return true
+	}
+}
+
+func TestWhatAHandlerLeavesToOnwardIsAnsweredOnce(t *testing.T) {
+	everyWay(t, roomy, echoOnward(func(string, *Exchange) {}), func(t *testing.T, s *site) {
+		c := s.trusted()
+		for _, size := range []int{1, smallWork + 1, BufferBytes + 1, 2} {
+			body := strings.Repeat("x", size)
+			c.send(post(body)).expect(200, body)
+			c.send(post(body)+post("pipelined")).expect(200, body)
+			c.expect(200, "pipelined")
+		}
+	})
+}
+
+func TestARoundsRequestsAreAllHandledBeforeAnyIsPassedOn(t *testing.T) {
+	t.Parallel()
+	const together = evloop.EventsPerRound / 2
+	steps, stalled, proceed := make(chan string, 2*together), make(chan struct{}), make(chan struct{})
+	s := open(t, &Server{Limits: roomy, Loops: startLoops(t, 1), Handler: echoOnward(func(step string, x *Exchange) {
+		if body := string(x.Body); body == "together" {
+			steps <- step
+		} else if body == "stall" && step == "handle" {
+			close(stalled)
+			<-proceed
+		}
+	})})
+	var clients []*client
+	for range together + 1 {
+		clients = append(clients, s.trusted())
+	}
+	s.awaitParked()
+
+	clients[0].send(post("stall"))
+	<-stalled
+	for _, c := range clients[1:] {
+		c.send(post("together"))
+	}
+	for c := range s.roster.all { // the kernel may deliver a packet after its write has returned
+		for c.phase.Load() == idle && !hasInput(c) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	close(proceed)
+	for _, c := range clients[1:] {
+		c.expect(200, "together")
+	}
+	for i := range together {
+		if step := <-steps; step != "handle" {
+			t.Fatalf("a request was passed on when only %d of %d had been handled", i, together)
+		}
+	}
+}
+
+func hasInput(c *conn) bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.polled.FD()), Events: unix.POLLIN}}, 0)
+	return n > 0
 }
