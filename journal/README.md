@@ -38,6 +38,8 @@ wrong answers don't suffer from that. Latencies do.
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
 - [overload-rules](overload-rules.md): every threshold of the pace, the window and slow nodes
 - [thin-streams](thin-streams.md): lines that were bounded in calls held seconds of work among 200 routers
+- [starved-routers](starved-routers.md): a router's own lag is no node's queue and no lost packet, and one that is far behind stands aside
+- [ambient-lateness](ambient-lateness.md): hot keys are refused only for lateness that refusing them can relieve
 - [routers-lock](routers-lock.md): sorted runs in the fair queue, events left to the lock's holder, and a ration of ranks
 - [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
@@ -83,6 +85,7 @@ wrong answers don't suffer from that. Latencies do.
 - [clocks](clocks.md): the time that most nodes agree on
 - [refilling](refilling.md): what really limited a refill, and why a follower may send a snapshot
 - [repair-deadlines](repair-deadlines.md): how long to wait for a node, how fast to rebuild it, and how far to fill disks
+- [cheaper-repairs](cheaper-repairs.md): a snapshot is written once, a backfill takes long steps, and a backup of all tables keeps the nodes busy
 - [repairs-side-by-side](repairs-side-by-side.md): a refill holds up no other repair, and a long one is dealt out over its zone
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
@@ -93,6 +96,8 @@ wrong answers don't suffer from that. Latencies do.
 - [imports](imports.md): an import makes its own table, and each run fences the ones before it (K11)
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [restored-tables](restored-tables.md): request IDs that travel with their items, and one rule for a table that lacks some (K19, D280, H87, H184)
+- [restores-to-a-time](restores-to-a-time.md): changes that are folded in as a base is loaded, request IDs in the history, and which table a name means
+- [exports-and-imports](exports-and-imports.md): both as folds, with their progress in the store
 - [backup-writers](backup-writers.md): who may write and delete in a store that a copy of the cluster shares (K12, D341)
 - [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions
 - [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete
@@ -147,6 +152,7 @@ wrong answers don't suffer from that. Latencies do.
 - [naps](naps.md): why threads that wait in the kernel had slowed a storm of retries, and their return
 - [huge-pages](huge-pages.md): collapsing memory afterwards, so that no request waits for the kernel to compact it
 - [gathered-writes](gathered-writes.md): an ordered layer before Pebble, the smaller savings on nodes, and where the time still goes
+- [a-third-off-the-nodes](a-third-off-the-nodes.md), [reads-outside-raft](reads-outside-raft.md): a filter of all request IDs, a cache without pointers, and why production's shape gained so little
 - [cheaper-nodes](cheaper-nodes.md): threads that nap in the kernel, what else was tried, and a slow machine that starved its own requests
 - [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
 - [busy-control](busy-control.md): one snapshot for starting routers, a leader that load doesn't depose, and a status that counts only what has changed

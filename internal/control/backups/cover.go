@@ -27,6 +27,7 @@ type coverage struct {
 	// step works from the first hash on, and returns the last that it has done. If it fails it has done none.
 	step func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error)
 	note func(error)
+	rank string // see turns.take
 	// calling counts the steps that have had their turn. While there is none, an old failure says nothing of the job.
 	calling atomic.Int32
 

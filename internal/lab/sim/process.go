@@ -33,6 +33,7 @@ type process struct {
 	hintsTold   uint64        // the cursor of the clients that come directly
 	echoed      time.Duration // the latest stamp that a router has
 	congestion  intake.Congestion
+	ambient     intake.Ambient
 	lines       map[string]*line
 	streams     []*stream
 	short, long runners
@@ -61,7 +62,7 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, Backlogs: &p.backlogs, LogLimits: m.logLimits,
-			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
+			ItemCache: m.itemCache, Lacks: m.lacks, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
 			Nodes: func() []string { return m.allNodes }, HistoryRoom: func() int64 { return w.histories.room(m) },
 			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler), Background: snapshotRate(self),
 		})
@@ -143,6 +144,7 @@ func (p *process) tick() {
 	p.tracker.ShardsWaited(p.now(), wait)
 	p.tracker.RouterEchoed(p.echoed)
 	p.after(p.until(p.tracker.Tick(p.now())), p.tick)
+	p.ambient.Observe(p.now(), p.tracker.Lateness(), &p.losses)
 	if late := p.tracker.Lateness(); late != wasLate {
 		p.w.log("%s is late by %v", p.self.Address, late)
 	}

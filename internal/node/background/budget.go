@@ -55,6 +55,7 @@ type Budget struct {
 	paidAt [kinds]time.Duration // when each kind will have paid for what it has done
 	rate   float64
 
+	bulkUntil   time.Duration
 	repairUntil time.Duration
 	duePace     float64 // bytes a second, in each direction, at which repairs meet their deadline
 
@@ -91,6 +92,24 @@ func (b *Budget) Repairing(now time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.repairUntil = now + time.Second
+}
+
+// Loading says that some of the work fills a restored table or a new index. It must be said again within a second.
+func (b *Budget) Loading(now time.Duration) {
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.bulkUntil = now + time.Second
+}
+
+// SpendForFollowers charges for what a restore's followers will write, which the next Spend then waits for.
+// An operator's limit is on the bytes that are loaded, so it plays no part.
+func (b *Budget) SpendForFollowers(now time.Duration, loaded int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.chargeAt(b.share(now, Backups), now, Backups, (replicas-1)*loaded, workCredit)
 }
 
 // SetDuePace takes the bytes a second that repairs must keep up, in each direction, to meet their deadline.
@@ -144,8 +163,10 @@ func (b *Budget) share(now time.Duration, kind Kind) float64 {
 
 func (b *Budget) tolerance(now time.Duration) tolerance {
 	switch {
-	case now >= b.repairUntil:
+	case now >= max(b.repairUntil, b.bulkUntil):
 		return usualTolerance
+	case now >= b.repairUntil:
+		return bulkTolerance
 	case headroom*b.duePace > max(b.share(now, SendingSnapshots), b.share(now, ReceivingSnapshots)):
 		return overdueTolerance
 	}
@@ -153,7 +174,10 @@ func (b *Budget) tolerance(now time.Duration) tolerance {
 }
 
 func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Duration) {
-	rate := min(b.share(now, kind), cmp.Or(b.limits[kind], ceiling))
+	b.chargeAt(min(b.share(now, kind), cmp.Or(b.limits[kind], ceiling)), now, kind, bytes, credit)
+}
+
+func (b *Budget) chargeAt(rate float64, now time.Duration, kind Kind, bytes int, credit time.Duration) {
 	b.paidAt[kind] = max(b.paidAt[kind], now-credit) + time.Duration(float64(bytes)/rate*float64(time.Second))
 	b.spent += float64(bytes)
 }

@@ -1,26 +1,45 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
-// portionBytes is about a hundred small entries, as change.bytes counts them.
-const portionBytes = 64 << 10
+// A portion is from about a hundred small entries to four hundred, as change.bytes counts them. Each waits for the last to arrive,
+// so small ones are slow, and large ones are bursts. It is halved when the indexes' nodes ask for a long rest, and doubled when they don't.
+const leastPortionBytes, portionBytes = 64 << 10, 256 << 10
 
-// backfills lets one Source at a time take a step, from its reading to its delivery.
+// mostSteps lets one step be read while another is delivered.
+const mostSteps = 2
+
+// backfills lets few Sources at a time take a step, from its reading to its delivery.
 // So a backfill's memory grows neither with the table nor with its number of partitions.
 type backfills struct {
-	stepping  *Source
+	stepping  []*Source
 	restUntil time.Duration // as the indexes' nodes have asked
+	portion   int           // the last one's limit
+	longRest  bool          // they have asked for one since
+}
+
+func (b *backfills) rest(now, length time.Duration) {
+	b.restUntil, b.longRest = max(b.restUntil, now+length), b.longRest || length > Period
+}
+
+func (b *backfills) nextPortion() (bytes int) {
+	if b.longRest {
+		b.portion /= 2
+	} else {
+		b.portion *= 2
+	}
+	b.portion, b.longRest = min(max(b.portion, leastPortionBytes), portionBytes), false
+	return b.portion
 }
 
 func (b *backfills) release(s *Source) {
-	if b.stepping == s {
-		b.stepping = nil
-	}
+	b.stepping = slices.DeleteFunc(b.stepping, func(other *Source) bool { return other == s })
 }
 
 // A walk is a Source's part in the backfill of one index.
@@ -77,19 +96,24 @@ func (s *Source) fill(now time.Duration) bool {
 		if w.reached.GetIndex() == x.feed.Table {
 			position = w.reached.Next
 		}
-		if turns.stepping == nil && !w.isOver() && partition.FollowsFeeds(st) {
-			turns.stepping = s
-			s.beginStep(&step{BackfillStep: partition.NextBackfillStep(st, x.feed, position), sender: x, overtaken: map[string]bool{}})
+		if w.step == nil && len(turns.stepping) < mostSteps && !w.isOver() && partition.FollowsFeeds(st) {
+			turns.stepping = append(turns.stepping, s)
+			w.step = &step{BackfillStep: partition.NextBackfillStep(st, x.feed, position), sender: x, overtaken: map[string]bool{}}
+			s.readStep(w.step)
 		}
 		return true
 	}
 	return w.step != nil
 }
 
-func (s *Source) beginStep(st *step) {
-	s.walk.step = st
-	s.leader.Read(partition.BackfillStepWork, st.Read, func(time.Duration) {
-		st.read = true
+func (s *Source) readStep(st *step) {
+	s.leader.Read(partition.BackfillReadWork, st.Read, func(time.Duration) {
+		if st.read = st.Whole(); !st.read {
+			if !s.closed {
+				s.readStep(st)
+			}
+			return
+		}
 		for _, r := range st.Records {
 			if !st.overtaken[string(r.Change.Item)] {
 				st.overtaken[string(r.Change.Item)] = false
@@ -102,11 +126,11 @@ func (s *Source) beginStep(st *step) {
 func (s *Source) continueStep(now time.Duration) {
 	w, st := &s.walk, s.walk.step
 	backlog, index := &st.sender.backlog, st.sender.feed.Table
-	for bytes := 0; len(st.Records) > 0 && bytes < portionBytes; st.Records = st.Records[1:] {
+	for room := s.f.backfill.nextPortion(); len(st.Records) > 0 && room > 0; st.Records = st.Records[1:] {
 		if r := st.Records[0]; !st.overtaken[string(r.Change.Item)] && !backlog.has(r.Change.Item) {
 			c := backlog.add(now, s, r)
 			c.setOwed(true)
-			bytes += c.bytes()
+			room -= c.bytes()
 		}
 	}
 	// The walk has passed over items that had changes waiting. The index isn't filled until those have arrived too.

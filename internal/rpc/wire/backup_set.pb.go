@@ -393,6 +393,7 @@ type BackupSetRecord struct {
 	Schedule       *BackupSchedule        `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`                                    // absent until control has been given one
 	Cut            uint64                 `protobuf:"varint,610,opt,name=cut,proto3" json:"cut,omitempty"`                                           // the number of that at which the current set is being made; zero if it began below level 4
 	LastStarted    string                 `protobuf:"bytes,611,opt,name=last_started,json=lastStarted,proto3" json:"last_started,omitempty"`         // with a cut: the name of the last table that has been given its job
+	Scattered      bool                   `protobuf:"varint,105,opt,name=scattered,proto3" json:"scattered,omitempty"`                               // the current set takes its tables in the order of their names' hashes, and not of their names
 	OwedTombstones []string               `protobuf:"bytes,80,rep,name=owed_tombstones,json=owedTombstones,proto3" json:"owed_tombstones,omitempty"` // backups and sets that were deleted from a store with no room to say so
 	Failed         []*BackupSet           `protobuf:"bytes,614,rep,name=failed,proto3" json:"failed,omitempty"`                                      // the oldest first
 	unknownFields  protoimpl.UnknownFields
@@ -455,6 +456,13 @@ func (x *BackupSetRecord) GetLastStarted() string {
 		return x.LastStarted
 	}
 	return ""
+}
+
+func (x *BackupSetRecord) GetScattered() bool {
+	if x != nil {
+		return x.Scattered
+	}
+	return false
 }
 
 func (x *BackupSetRecord) GetOwedTombstones() []string {
@@ -745,12 +753,13 @@ const file_backup_set_proto_rawDesc = "" +
 	"\n" +
 	"\x06MISSED\x10\x03\"J\n" +
 	"\x10BackupSetMembers\x126\n" +
-	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\x9d\x02\n" +
+	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\xbb\x02\n" +
 	"\x0fBackupSetRecord\x120\n" +
 	"\acurrent\x18\x01 \x01(\v2\x16.heatsink.v1.BackupSetR\acurrent\x127\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1b.heatsink.v1.BackupScheduleR\bschedule\x12\x11\n" +
 	"\x03cut\x18\xe2\x04 \x01(\x04R\x03cut\x12\"\n" +
-	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\x12'\n" +
+	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\x12\x1c\n" +
+	"\tscattered\x18i \x01(\bR\tscattered\x12'\n" +
 	"\x0fowed_tombstones\x18P \x03(\tR\x0eowedTombstones\x12/\n" +
 	"\x06failed\x18\xe6\x04 \x03(\v2\x16.heatsink.v1.BackupSetR\x06failedJ\x06\b\xe4\x04\x10\xe5\x04J\x06\b\xe5\x04\x10\xe6\x04\"p\n" +
 	"\x0eBackupSchedule\x12\x0e\n" +

@@ -55,6 +55,9 @@ const (
 	Control_RestoreBackup_FullMethodName      = "/heatsink.v1.Control/RestoreBackup"
 	Control_ListTimelines_FullMethodName      = "/heatsink.v1.Control/ListTimelines"
 	Control_FindRestorePoint_FullMethodName   = "/heatsink.v1.Control/FindRestorePoint"
+	Control_StartTransfer_FullMethodName      = "/heatsink.v1.Control/StartTransfer"
+	Control_DescribeTransfer_FullMethodName   = "/heatsink.v1.Control/DescribeTransfer"
+	Control_ListTransfers_FullMethodName      = "/heatsink.v1.Control/ListTransfers"
 	Control_CreateBackupSet_FullMethodName    = "/heatsink.v1.Control/CreateBackupSet"
 	Control_DescribeBackupSet_FullMethodName  = "/heatsink.v1.Control/DescribeBackupSet"
 	Control_ListBackupSets_FullMethodName     = "/heatsink.v1.Control/ListBackupSets"
@@ -76,7 +79,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type ControlClient interface {
 	Report(ctx context.Context, in *NodeReport, opts ...grpc.CallOption) (*NodeReportAck, error)
-	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*ClusterLevel, error)
+	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*MemberReportAck, error)
 	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
 	ConfirmSpare(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
@@ -107,6 +110,10 @@ type ControlClient interface {
 	ListTimelines(ctx context.Context, in *TimelinesRequest, opts ...grpc.CallOption) (*TimelineList, error)
 	// FindRestorePoint describes a table's past as a backup, which has a point.
 	FindRestorePoint(ctx context.Context, in *RestorePoint, opts ...grpc.CallOption) (*Backup, error)
+	// An export or an import goes on after StartTransfer has answered. FAILED_PRECONDITION means that its token is another's.
+	StartTransfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*Transfer, error)
+	DescribeTransfer(ctx context.Context, in *TransferName, opts ...grpc.CallOption) (*Transfer, error)
+	ListTransfers(ctx context.Context, in *ListTransfersRequest, opts ...grpc.CallOption) (*TransferList, error)
 	CreateBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error)
 	DescribeBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSetPage, error)
 	ListBackupSets(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSetList, error)
@@ -148,9 +155,9 @@ func (c *controlClient) Report(ctx context.Context, in *NodeReport, opts ...grpc
 	return out, nil
 }
 
-func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*ClusterLevel, error) {
+func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*MemberReportAck, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ClusterLevel)
+	out := new(MemberReportAck)
 	err := c.cc.Invoke(ctx, Control_ReportMember_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -358,6 +365,36 @@ func (c *controlClient) FindRestorePoint(ctx context.Context, in *RestorePoint, 
 	return out, nil
 }
 
+func (c *controlClient) StartTransfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*Transfer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Transfer)
+	err := c.cc.Invoke(ctx, Control_StartTransfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) DescribeTransfer(ctx context.Context, in *TransferName, opts ...grpc.CallOption) (*Transfer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Transfer)
+	err := c.cc.Invoke(ctx, Control_DescribeTransfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ListTransfers(ctx context.Context, in *ListTransfersRequest, opts ...grpc.CallOption) (*TransferList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferList)
+	err := c.cc.Invoke(ctx, Control_ListTransfers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) CreateBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BackupSet)
@@ -503,7 +540,7 @@ func (c *controlClient) RejectSplit(ctx context.Context, in *SplitCall, opts ...
 // for forward compatibility.
 type ControlServer interface {
 	Report(context.Context, *NodeReport) (*NodeReportAck, error)
-	ReportMember(context.Context, *MemberReport) (*ClusterLevel, error)
+	ReportMember(context.Context, *MemberReport) (*MemberReportAck, error)
 	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
 	ConfirmSpare(context.Context, *Identity) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
@@ -534,6 +571,10 @@ type ControlServer interface {
 	ListTimelines(context.Context, *TimelinesRequest) (*TimelineList, error)
 	// FindRestorePoint describes a table's past as a backup, which has a point.
 	FindRestorePoint(context.Context, *RestorePoint) (*Backup, error)
+	// An export or an import goes on after StartTransfer has answered. FAILED_PRECONDITION means that its token is another's.
+	StartTransfer(context.Context, *TransferRequest) (*Transfer, error)
+	DescribeTransfer(context.Context, *TransferName) (*Transfer, error)
+	ListTransfers(context.Context, *ListTransfersRequest) (*TransferList, error)
 	CreateBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error)
 	DescribeBackupSet(context.Context, *BackupSetRequest) (*BackupSetPage, error)
 	ListBackupSets(context.Context, *BackupSetRequest) (*BackupSetList, error)
@@ -568,7 +609,7 @@ type UnimplementedControlServer struct{}
 func (UnimplementedControlServer) Report(context.Context, *NodeReport) (*NodeReportAck, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
 }
-func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*ClusterLevel, error) {
+func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*MemberReportAck, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportMember not implemented")
 }
 func (UnimplementedControlServer) ConfirmSpare(context.Context, *Identity) (*Empty, error) {
@@ -630,6 +671,15 @@ func (UnimplementedControlServer) ListTimelines(context.Context, *TimelinesReque
 }
 func (UnimplementedControlServer) FindRestorePoint(context.Context, *RestorePoint) (*Backup, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindRestorePoint not implemented")
+}
+func (UnimplementedControlServer) StartTransfer(context.Context, *TransferRequest) (*Transfer, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartTransfer not implemented")
+}
+func (UnimplementedControlServer) DescribeTransfer(context.Context, *TransferName) (*Transfer, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeTransfer not implemented")
+}
+func (UnimplementedControlServer) ListTransfers(context.Context, *ListTransfersRequest) (*TransferList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTransfers not implemented")
 }
 func (UnimplementedControlServer) CreateBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateBackupSet not implemented")
@@ -1090,6 +1140,60 @@ func _Control_FindRestorePoint_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_StartTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransferRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).StartTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_StartTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).StartTransfer(ctx, req.(*TransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_DescribeTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransferName)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DescribeTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DescribeTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DescribeTransfer(ctx, req.(*TransferName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ListTransfers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTransfersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ListTransfers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ListTransfers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ListTransfers(ctx, req.(*ListTransfersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_CreateBackupSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BackupSetRequest)
 	if err := dec(in); err != nil {
@@ -1436,6 +1540,18 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindRestorePoint",
 			Handler:    _Control_FindRestorePoint_Handler,
+		},
+		{
+			MethodName: "StartTransfer",
+			Handler:    _Control_StartTransfer_Handler,
+		},
+		{
+			MethodName: "DescribeTransfer",
+			Handler:    _Control_DescribeTransfer_Handler,
+		},
+		{
+			MethodName: "ListTransfers",
+			Handler:    _Control_ListTransfers_Handler,
 		},
 		{
 			MethodName: "CreateBackupSet",
