@@ -7,7 +7,7 @@ import (
 )
 
 // An outline is a valid expression whose placeholders have been left open. An application has only a few texts,
-// and filling one in takes a third as long as parsing it. See journal/the-routers-path.md.
+// and filling one in takes about a third as long as parsing it. See journal/the-routers-path.md.
 //
 // Only the syntax is remembered. Whatever depends on a name or a value is checked each time, and if
 // that fails, the text is parsed after all, so an outline decides no error.
