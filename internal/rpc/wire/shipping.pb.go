@@ -183,7 +183,8 @@ type ShippingCursor struct {
 	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
 	ThroughUs     uint64                 `protobuf:"varint,3,opt,name=through_us,json=throughUs,proto3" json:"through_us,omitempty"`
-	Line          uint64                 `protobuf:"fixed64,4,opt,name=line,proto3" json:"line,omitempty"` // for which they were
+	Line          uint64                 `protobuf:"fixed64,4,opt,name=line,proto3" json:"line,omitempty"`  // for which they were
+	Round         uint64                 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"` // in which those hashes last answered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +243,13 @@ func (x *ShippingCursor) GetThroughUs() uint64 {
 func (x *ShippingCursor) GetLine() uint64 {
 	if x != nil {
 		return x.Line
+	}
+	return 0
+}
+
+func (x *ShippingCursor) GetRound() uint64 {
+	if x != nil {
+		return x.Round
 	}
 	return 0
 }
@@ -412,11 +420,11 @@ type ShipCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Line          uint64                 `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Window        uint64                 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`                        // the round in which the table's open window began. If that is this one, it begins here, and nothing is shipped
-	Cursors       []*ShippingCursor      `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                       // of the order's hashes
-	Lines         []uint64               `protobuf:"fixed64,5,rep,packed,name=lines,proto3" json:"lines,omitempty"`                  // of all the table's cursors
-	ShippedUs     uint64                 `protobuf:"varint,6,opt,name=shipped_us,json=shippedUs,proto3" json:"shipped_us,omitempty"` // the least of those
-	Generation    uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                // filled in by the leader. Under any other, nothing happens
+	Window        uint64                 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`                           // the round in which the table's open window began. If that is this one, it begins here, and nothing is shipped
+	Cursors       []*ShippingCursor      `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                          // of the order's hashes
+	Lines         []uint64               `protobuf:"fixed64,5,rep,packed,name=lines,proto3" json:"lines,omitempty"`                     // of all the table's cursors
+	WholeRound    uint64                 `protobuf:"varint,6,opt,name=whole_round,json=wholeRound,proto3" json:"whole_round,omitempty"` // of all those, if they are of the same one. The partition may then trim what its own have passed
+	Generation    uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                   // filled in by the leader. Under any other, nothing happens
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,9 +494,9 @@ func (x *ShipCommand) GetLines() []uint64 {
 	return nil
 }
 
-func (x *ShipCommand) GetShippedUs() uint64 {
+func (x *ShipCommand) GetWholeRound() uint64 {
 	if x != nil {
-		return x.ShippedUs
+		return x.WholeRound
 	}
 	return 0
 }
@@ -505,7 +513,8 @@ type ShippingState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Window        uint64                 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
 	Marks         []*ShippingState_Mark  `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`                                         // none if the window has been broken, or none has begun
-	ReleasedUs    uint64                 `protobuf:"varint,3,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`            // rows up to this may be gone
+	ShippedUs     uint64                 `protobuf:"varint,3,opt,name=shipped_us,json=shippedUs,proto3" json:"shipped_us,omitempty"`               // its rows up to this may be trimmed
+	WholeRound    uint64                 `protobuf:"varint,5,opt,name=whole_round,json=wholeRound,proto3" json:"whole_round,omitempty"`            // the latest that has let it trim, so a cursor of an earlier one may miss rows
 	EarlierErasUs uint64                 `protobuf:"varint,4,opt,name=earlier_eras_us,json=earlierErasUs,proto3" json:"earlier_eras_us,omitempty"` // no row of an earlier era is later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -555,9 +564,16 @@ func (x *ShippingState) GetMarks() []*ShippingState_Mark {
 	return nil
 }
 
-func (x *ShippingState) GetReleasedUs() uint64 {
+func (x *ShippingState) GetShippedUs() uint64 {
 	if x != nil {
-		return x.ReleasedUs
+		return x.ShippedUs
+	}
+	return 0
+}
+
+func (x *ShippingState) GetWholeRound() uint64 {
+	if x != nil {
+		return x.WholeRound
 	}
 	return 0
 }
@@ -623,7 +639,8 @@ type Shipment struct {
 	CutShort      bool                   `protobuf:"varint,6,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"` // it has filed rows that are not shipped
 	Cursors       []*ShippingCursor      `protobuf:"bytes,7,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	Sections      []*ShippedSection      `protobuf:"bytes,8,rep,name=sections,proto3" json:"sections,omitempty"`
-	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"` // only if they were asked for, or one is of a later round
+	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`           // only if they were asked for, or one is of a later round
+	Misdating     *Misdating             `protobuf:"bytes,780,opt,name=misdating,proto3" json:"misdating,omitempty"` // only if the partition's timestamps are far ahead of its nodes' clocks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +738,66 @@ func (x *Shipment) GetMarks() []*ShippingState_Mark {
 	return nil
 }
 
+func (x *Shipment) GetMisdating() *Misdating {
+	if x != nil {
+		return x.Misdating
+	}
+	return nil
+}
+
+// A Misdating is a span whose writes have timestamps from after its end, since clocks were once ahead. A restore to a time in it would lack them.
+type Misdating struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromUs        uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
+	ToUs          uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Misdating) Reset() {
+	*x = Misdating{}
+	mi := &file_shipping_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Misdating) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Misdating) ProtoMessage() {}
+
+func (x *Misdating) ProtoReflect() protoreflect.Message {
+	mi := &file_shipping_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Misdating.ProtoReflect.Descriptor instead.
+func (*Misdating) Descriptor() ([]byte, []int) {
+	return file_shipping_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Misdating) GetFromUs() uint64 {
+	if x != nil {
+		return x.FromUs
+	}
+	return 0
+}
+
+func (x *Misdating) GetToUs() uint64 {
+	if x != nil {
+		return x.ToUs
+	}
+	return 0
+}
+
 // A ShippingRecord is all that the catalog holds of shipping.
 type ShippingRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -733,7 +810,7 @@ type ShippingRecord struct {
 
 func (x *ShippingRecord) Reset() {
 	*x = ShippingRecord{}
-	mi := &file_shipping_proto_msgTypes[9]
+	mi := &file_shipping_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +822,7 @@ func (x *ShippingRecord) String() string {
 func (*ShippingRecord) ProtoMessage() {}
 
 func (x *ShippingRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shipping_proto_msgTypes[9]
+	mi := &file_shipping_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +835,7 @@ func (x *ShippingRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippingRecord.ProtoReflect.Descriptor instead.
 func (*ShippingRecord) Descriptor() ([]byte, []int) {
-	return file_shipping_proto_rawDescGZIP(), []int{9}
+	return file_shipping_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShippingRecord) GetLine() uint64 {
@@ -794,7 +871,7 @@ type ShippingState_Mark struct {
 
 func (x *ShippingState_Mark) Reset() {
 	*x = ShippingState_Mark{}
-	mi := &file_shipping_proto_msgTypes[10]
+	mi := &file_shipping_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +883,7 @@ func (x *ShippingState_Mark) String() string {
 func (*ShippingState_Mark) ProtoMessage() {}
 
 func (x *ShippingState_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_shipping_proto_msgTypes[10]
+	mi := &file_shipping_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,13 +937,14 @@ const file_shipping_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\x06R\x04last\x12,\n" +
 	"\x12earliest_commit_us\x18\x04 \x01(\x04R\x10earliestCommitUs\x12\x1b\n" +
 	"\tlatest_us\x18\x05 \x01(\x04R\blatestUs\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"m\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"\x83\x01\n" +
 	"\x0eShippingCursor\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
 	"through_us\x18\x03 \x01(\x04R\tthroughUs\x12\x12\n" +
-	"\x04line\x18\x04 \x01(\x06R\x04line\"\xb1\x01\n" +
+	"\x04line\x18\x04 \x01(\x06R\x04line\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb1\x01\n" +
 	"\vShipRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\x06R\x04line\x12\x14\n" +
@@ -880,30 +958,32 @@ const file_shipping_proto_rawDesc = "" +
 	"\x05shelf\x18\x02 \x01(\rR\x05shelf\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x122\n" +
-	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\"\xdb\x01\n" +
+	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\"\xdd\x01\n" +
 	"\vShipCommand\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\x04R\x06window\x125\n" +
 	"\acursors\x18\x04 \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x12\x14\n" +
-	"\x05lines\x18\x05 \x03(\x06R\x05lines\x12\x1d\n" +
-	"\n" +
-	"shipped_us\x18\x06 \x01(\x04R\tshippedUs\x12\x1e\n" +
+	"\x05lines\x18\x05 \x03(\x06R\x05lines\x12\x1f\n" +
+	"\vwhole_round\x18\x06 \x01(\x04R\n" +
+	"wholeRound\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\xf4\x01\n" +
+	"generation\"\x93\x02\n" +
 	"\rShippingState\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x04R\x06window\x125\n" +
-	"\x05marks\x18\x02 \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x1f\n" +
-	"\vreleased_us\x18\x03 \x01(\x04R\n" +
-	"releasedUs\x12&\n" +
+	"\x05marks\x18\x02 \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x1d\n" +
+	"\n" +
+	"shipped_us\x18\x03 \x01(\x04R\tshippedUs\x12\x1f\n" +
+	"\vwhole_round\x18\x05 \x01(\x04R\n" +
+	"wholeRound\x12&\n" +
 	"\x0fearlier_eras_us\x18\x04 \x01(\x04R\rearlierErasUs\x1aK\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x04R\aclockUs\"C\n" +
 	"\fShipResponse\x123\n" +
-	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\xd1\x02\n" +
+	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\x88\x03\n" +
 	"\bShipment\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x16\n" +
@@ -915,7 +995,11 @@ const file_shipping_proto_rawDesc = "" +
 	"\tcut_short\x18\x06 \x01(\bR\bcutShort\x125\n" +
 	"\acursors\x18\a \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x127\n" +
 	"\bsections\x18\b \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\x125\n" +
-	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\"V\n" +
+	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x125\n" +
+	"\tmisdating\x18\x8c\x06 \x01(\v2\x16.heatsink.v1.MisdatingR\tmisdating\"9\n" +
+	"\tMisdating\x12\x17\n" +
+	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
+	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\"V\n" +
 	"\x0eShippingRecord\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x04R\bfounding\x12\x14\n" +
@@ -933,7 +1017,7 @@ func file_shipping_proto_rawDescGZIP() []byte {
 	return file_shipping_proto_rawDescData
 }
 
-var file_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_shipping_proto_goTypes = []any{
 	(*StoredPart)(nil),         // 0: heatsink.v1.StoredPart
 	(*ShippedSection)(nil),     // 1: heatsink.v1.ShippedSection
@@ -944,24 +1028,26 @@ var file_shipping_proto_goTypes = []any{
 	(*ShippingState)(nil),      // 6: heatsink.v1.ShippingState
 	(*ShipResponse)(nil),       // 7: heatsink.v1.ShipResponse
 	(*Shipment)(nil),           // 8: heatsink.v1.Shipment
-	(*ShippingRecord)(nil),     // 9: heatsink.v1.ShippingRecord
-	(*ShippingState_Mark)(nil), // 10: heatsink.v1.ShippingState.Mark
+	(*Misdating)(nil),          // 9: heatsink.v1.Misdating
+	(*ShippingRecord)(nil),     // 10: heatsink.v1.ShippingRecord
+	(*ShippingState_Mark)(nil), // 11: heatsink.v1.ShippingState.Mark
 }
 var file_shipping_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.ShippedSection.part:type_name -> heatsink.v1.StoredPart
 	4,  // 1: heatsink.v1.ShipRequest.orders:type_name -> heatsink.v1.ShipOrder
 	5,  // 2: heatsink.v1.ShipOrder.command:type_name -> heatsink.v1.ShipCommand
 	2,  // 3: heatsink.v1.ShipCommand.cursors:type_name -> heatsink.v1.ShippingCursor
-	10, // 4: heatsink.v1.ShippingState.marks:type_name -> heatsink.v1.ShippingState.Mark
+	11, // 4: heatsink.v1.ShippingState.marks:type_name -> heatsink.v1.ShippingState.Mark
 	8,  // 5: heatsink.v1.ShipResponse.shipments:type_name -> heatsink.v1.Shipment
 	2,  // 6: heatsink.v1.Shipment.cursors:type_name -> heatsink.v1.ShippingCursor
 	1,  // 7: heatsink.v1.Shipment.sections:type_name -> heatsink.v1.ShippedSection
-	10, // 8: heatsink.v1.Shipment.marks:type_name -> heatsink.v1.ShippingState.Mark
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 8: heatsink.v1.Shipment.marks:type_name -> heatsink.v1.ShippingState.Mark
+	9,  // 9: heatsink.v1.Shipment.misdating:type_name -> heatsink.v1.Misdating
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_shipping_proto_init() }
@@ -975,7 +1061,7 @@ func file_shipping_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shipping_proto_rawDesc), len(file_shipping_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
