@@ -13,7 +13,7 @@ import (
 const (
 	// smallWork takes about as long as writing a response. A request of up to this size is handled as it is read.
 	smallWork = 2 << 10
-	// workPerRound, under 100 µs, is how long a lone loop works on the backlog before it looks for new requests.
+	// workPerRound, under 100 µs, is how long a loop works on the backlog before it looks for new requests.
 	workPerRound = 4 * smallWork
 )
 
@@ -22,7 +22,6 @@ const (
 // To put a connection here takes next to no time, so in a flood it is here that the flooding connections
 // wait, and not in the kernel's list, where other clients and the nodes' replies would wait behind them.
 type backlog struct {
-	loops   *evloop.Loops
 	mu      sync.Mutex
 	waiting queue.Queue[evloop.Stage]
 	len     atomic.Int32
@@ -49,10 +48,10 @@ func (b *backlog) add(flow queue.Flow, work int, chore evloop.Stage) {
 }
 
 // take appends a round's work.
-func (b *backlog) take(chores []evloop.Stage, work int) []evloop.Stage {
+func (b *backlog) take(chores []evloop.Stage) []evloop.Stage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for enough := max(0, b.waiting.Cost()-int64(work)); b.waiting.Cost() > enough; {
+	for enough := max(0, b.waiting.Cost()-workPerRound); b.waiting.Cost() > enough; {
 		c, _ := b.waiting.Pop()
 		chores = append(chores, c)
 	}
@@ -68,8 +67,8 @@ func (b *backlog) count() {
 // Len implements evloop.Backlog.
 func (b *backlog) Len() int { return int(b.len.Load()) }
 
-// Work implements evloop.Backlog. The more loops there are, the more each takes, and new requests are still looked for as often.
+// Work implements evloop.Backlog.
 func (b *backlog) Work() {
-	var room [evloop.EventsPerRound]evloop.Stage
-	evloop.Finish(b.take(room[:0], workPerRound*b.loops.Awake()))
+	var room [workPerRound / smallWork]evloop.Stage
+	evloop.Finish(b.take(room[:0]))
 }

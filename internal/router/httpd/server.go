@@ -94,7 +94,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	limitUnsent(listener)
 	s.roster = newRoster(s.Limits, fdtable.Reserve(s.Limits.Connections+spareFiles))
 	if s.Loops != evloop.None {
-		s.backlog.loops = s.Loops
 		s.Loops.Add(&s.responses)
 		s.Loops.AddLast(&s.backlog)
 	}
