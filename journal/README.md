@@ -150,6 +150,7 @@ wrong answers don't suffer from that. Latencies do.
 - [event-loops](event-loops.md): streams, shards' turns and quick jobs on the thread that a packet woke
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
+- [the-routers-path](the-routers-path.md): stages, a deputy loop and outlines of expressions, and eight guesses that gained nothing
 - [naps](naps.md): why threads that wait in the kernel had slowed a storm of retries, and their return
 - [huge-pages](huge-pages.md): collapsing memory afterwards, so that no request waits for the kernel to compact it
 - [gathered-writes](gathered-writes.md): an ordered layer before Pebble, the smaller savings on nodes, and where the time still goes

@@ -58,9 +58,20 @@ What did show was to make 32 responses, and only then write them: 37, 40 and 37 
 Making a response adds to half a dozen counters that all loops share. In a short burst one core fetches each once, and between system calls it fetches each every time.
 
 So a request is now a series of [stages](../internal/sys/evloop/stage.go): it is read, handled, passed on to the router under its lock, answered, and written. The lock's state, which is some fifteen lines of cache, then moves once for a round.
-A flood's backlog is also taken in larger bites when more loops are at work, so that all of them together poll as often as one did.
+That explanation is a guess which fits both machines. We had no profile from the EPYC.
 
-STAGES
+| | without stages | with them |
+|---|---|---|
+| The router at the peak, µs | 40.4, 42.6, 40.2 | 38.7, 39.7, 38.4 |
+| The peak, thousands a second | 102, 91, 100 | **100**, 93, **100** |
+| The router for a refusal, µs | 29.1, 31.3, 29.1 | **30.2**, 29.6, **29.6** |
+| The same two on the Xeon, with five cores | 40.5, 38.4, 40.5; and 30.7, 31.0, 32.0 | 39.1, **41.8, 41.8**; and 30.6, 28.8, 29.4 |
+
+**That is 5% of the router on the EPYC, where we had hoped for 20, and the peak didn't rise.** The build without stages ran beside etcd, and the other beside `aec8214f`.
+
+In those runs a loop also [took more of a flood's backlog](../experiments/router-path) when more loops were at work. Refusals got no cheaper on the EPYC, and a bystander can wait behind that bite, so we took it out.
+
+TOUR
 
 A router for each core would share nothing. It would also multiply streams, pings and the nodes' packets by the cores, and divide each window and each hot key's shared reads. An earlier trial of three routers with one loop each saved a tenth, so we didn't build it.
 
@@ -103,3 +114,33 @@ A text gets an [outline](../internal/data/expr/outline.go) the second time that 
 In `BenchmarkDecoding`, on the Xeon, the whole update went from 19 to 23 µs and 41 allocations to 13 µs and 20. That includes looking operators up in an array, and not a map.
 
 UPDATES
+## All together
+
+`a46f3449` has these changes and the nodes'. It ran beside `aec8214f`, on the machine's other half, and etcd ran next.
+
+| | `aec8214f` | `a46f3449` | etcd |
+|---|---|---|---|
+| The peak, thousands a second | 79, 76, 83 | 100, 93, 100 | 54, 49, 57 |
+| The router there, µs | 44, 46, 43 | 39, 40, 38 | |
+| The nodes there | 51, 54, 49 | 36, 37, 35 | 150, 164, 144 |
+| CPU at 5,000 a second, µs | 549, 567, 509 | 524, 532, 491 | 881, 928, 908 |
+| The router's part | 114, 118, 106 | 112, 112, 105 | |
+| p99 there, ms | 4.1, 3.7, 4.2 | 3.4, 3.4, 2.9 | 6.7, 7.5, 7.4 |
+| A refusal: router, µs | 34, 34, 33 | 30, 30, 30 | |
+| A refusal: nodes | 9.1, 9.0, 8.9 | 7.7, 7.4, 7.3 | |
+| `bench failover --warm-up 2s --fault-at 5s --surge 8s`: other partitions' reads, p99 after the crash, ms | 3.9, 3.6, 3.0 | 3.4, **3.6**, 2.8 | |
+| Served again after, ms | 64, 89, 66 | **101**, 65, 63 | |
+| `bench tournament --preset quick,retries --surge 6s`: bystanders' reads, p99 in the calm, ms | 3.2, 2.8, 2.5 | **3.6**, 2.7, 2.4 | |
+| In the surge | 9.4, 16.9, 8.5 | **40**, 10.6, **17.6** | |
+
+**The peak is 1.85 times etcd's, against a target of 2.2. CPU at 5,000 is 0.57, against 0.45. A refusal costs 37 µs, against 25.**
+
+The tournaments had 16 cores each, which is too few for that preset, and the three worst ran on the machine's first half. No bystander was refused.
+
+## What stands in the way
+
+- **The floor is higher than we had it.** A load generator only signs, writes, reads and checks, and takes 46 to 50 µs for a request at the peak and 37 for a refusal. The router takes less than that. A third to a half of its time is the kernel's, on clients' sockets.
+- **The cluster uses 7.5 of its nine cores at the peak**, where etcd uses 8.1. One table has one thread on each node. We didn't trace the idle time.
+- **At 5,000 a second the nodes are seven tenths of the cost.** Control is 32 µs, mostly waking for its catalog's heartbeats. Beating less often would save perhaps 12, but changes its failover for a twentieth of a core in a whole cluster, so we left it.
+- **A refusal's 7 µs in the nodes** is a thousand logged inquiries a second. Longer gaps [have starved pools](checking-every-throttle.md#what-it-costs).
+- **Not timed:** [a build without the shared counters and the tables' lock](../experiments/router-path), which would bound what sharing still costs.
