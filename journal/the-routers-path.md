@@ -71,7 +71,7 @@ That explanation is a guess which fits both machines. We had no profile from the
 
 In those runs a loop also [took more of a flood's backlog](../experiments/router-path) when more loops were at work. Refusals got no cheaper on the EPYC, and a bystander can wait behind that bite, so we took it out.
 
-TOUR
+Without it, in `bench tournament --preset laptop,quick,retries --surge 6s` on the Xeon, bystanders' reads had a p99 in the surge of 7.3, 6.7 and **8.3** ms with stages, against 16.5, 11.1 and 4.0. Such runs can't tell the builds apart.
 
 A router for each core would share nothing. It would also multiply streams, pings and the nodes' packets by the cores, and divide each window and each hot key's shared reads. An earlier trial of three routers with one loop each saved a tenth, so we didn't build it.
 
@@ -113,7 +113,8 @@ A conditional update with four clauses took 89 µs of a router on the Xeon, agai
 A text gets an [outline](../internal/data/expr/outline.go) the second time that it comes. A fuzz test gives one outline other requests' names and values, and compares the bytes, the sizes and the errors with the parser's.
 In `BenchmarkDecoding`, on the Xeon, the whole update went from 19 to 23 µs and 41 allocations to 13 µs and 20. That includes looking operators up in an array, and not a map.
 
-UPDATES
+With TLS to the clients, those expressions were 5% of the router's profile afterwards, and TLS about a tenth.
+
 ## All together
 
 `a46f3449` has these changes and the nodes'. It ran beside `aec8214f`, on the machine's other half, and etcd ran next.
