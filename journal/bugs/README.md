@@ -20,6 +20,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | | what happened | state |
 |---|---|---|
 | [D700](d700-a-reader-skips-records.md) | a stream's reader can skip records without an error | fixed |
+| [D711](d711-a-word-before-the-logs-are-read.md) | `trust-disks` could pass an old copy of the catalog in a process's first moments | fixed |
 | [D1](d1-logged-split-deleted.md) | a replica that had logged a split deleted the last copy of acknowledged writes | fixed |
 | [D2](d2-passing-io-error.md) | one passing I/O error threw a sound store away, and on two nodes the table with it | fixed |
 | [D3](d3-a-late-change-takes-effect-again.md) | a late `DeleteTable` deleted the next table of that name, and late updates undid later ones | fixed |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
 )
 
@@ -39,5 +40,24 @@ func TestAProcessThatHasServedKeepsItsProofThroughABrokenJoin(t *testing.T) {
 	await("began to wait", func() bool { return m.standing.Load() != nil })
 	if !m.standing.Load().Proven {
 		t.Error("it has lost its proof")
+	}
+}
+
+func TestAWordThatComesBeforeTheLogsAreReadPassesNoOldCopy(t *testing.T) {
+	for _, c := range []struct {
+		behind, hasLog, evenIfOld bool
+		want                      wire.Vouched
+	}{
+		{behind: true, hasLog: true, want: wire.Vouched_NOT_VOUCHED},
+		{behind: true, hasLog: true, evenIfOld: true, want: wire.Vouched_VOUCHED_LATEST},
+		{behind: true, want: wire.Vouched_VOUCHED_EMPTY},
+		{hasLog: true, want: wire.Vouched_VOUCHED_EMPTY},
+	} {
+		m := &Member{marker: new(marker)}
+		m.marker.behind.Store(c.behind)
+		m.Trust(c.evenIfOld)
+		if got := wire.Vouched(m.foundLog(c.hasLog)); got != c.want || m.vouched.Load() != int32(got) {
+			t.Errorf("%+v: it stands as %v", c, got)
+		}
 	}
 }
