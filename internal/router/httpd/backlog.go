@@ -23,38 +23,32 @@ const (
 // wait, and not in the kernel's list, where other clients and the nodes' replies would wait behind them.
 type backlog struct {
 	mu      sync.Mutex
-	waiting queue.Queue[chore]
+	waiting queue.Queue[evloop.Stage]
 	len     atomic.Int32
-}
-
-// A chore is the next thing to do for a connection.
-type chore struct {
-	do func(*conn)
-	of *conn
 }
 
 // Each size of larger request has a flow too. A refusal's client loses least by waiting, and an unread request may yet be a bystander's.
 var unread, refusals = queue.Flow{}, queue.Flow{Hot: true}
 
-func (b *backlog) readLater(c *conn) { b.add(unread, smallWork, chore{(*conn).takeUp, c}) }
+func (b *backlog) readLater(c *conn) { b.add(unread, smallWork, toRead{c}) }
 
-func (b *backlog) replyLater(c *conn) { b.add(refusals, smallWork, chore{(*conn).reply, c}) }
+func (b *backlog) replyLater(c *conn) { b.add(refusals, smallWork, toReply{c}) }
 
 func (b *backlog) handleLater(c *conn) {
 	size := len(c.x.Body)
-	b.add(queue.Flow{ID: uint64(bits.Len(uint(size)))}, size, chore{(*conn).handleAndReply, c})
+	b.add(queue.Flow{ID: uint64(bits.Len(uint(size)))}, size, toHandleLarge{c})
 }
 
 // add is for a loop.
-func (b *backlog) add(flow queue.Flow, work int, c chore) {
+func (b *backlog) add(flow queue.Flow, work int, chore evloop.Stage) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.waiting.Push(queue.Request{Flow: flow, Cost: int64(work)}, c)
+	b.waiting.Push(queue.Request{Flow: flow, Cost: int64(work)}, chore)
 	b.count()
 }
 
 // take appends a round's work.
-func (b *backlog) take(chores []chore) []chore {
+func (b *backlog) take(chores []evloop.Stage) []evloop.Stage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for enough := max(0, b.waiting.Cost()-workPerRound); b.waiting.Cost() > enough; {
@@ -75,8 +69,6 @@ func (b *backlog) Len() int { return int(b.len.Load()) }
 
 // Work implements evloop.Backlog.
 func (b *backlog) Work() {
-	var room [workPerRound / smallWork]chore
-	for _, c := range b.take(room[:0]) {
-		c.do(c.of)
-	}
+	var room [workPerRound / smallWork]evloop.Stage
+	evloop.Finish(b.take(room[:0]))
 }

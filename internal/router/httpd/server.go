@@ -34,7 +34,7 @@ import (
 //
 // It returns true if it has filled in the response already. That needed nothing of the cluster, so it is a
 // refusal or a rejection, and is sent once other requests have been seen to. Otherwise it must call
-// [Exchange.Finish], once, from any goroutine.
+// [Exchange.Finish], once, from any goroutine. It also returns true if it has set [Exchange.Onward].
 type Handler func(*Exchange) (answered bool)
 
 // Limits bound what clients can take.
@@ -78,9 +78,10 @@ type Server struct {
 	// Loops serve the connections that have proved themselves. With none, each has a goroutine.
 	Loops *evloop.Loops
 
-	backlog backlog
-	roster  *roster
-	era     atomic.Uint32 // moves on with each Disperse
+	backlog   backlog
+	responses responses
+	roster    *roster
+	era       atomic.Uint32 // moves on with each Disperse
 }
 
 // Disperse has each connection that is open now closed after its next response, so that its client goes through the load balancer again.
@@ -93,7 +94,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	limitUnsent(listener)
 	s.roster = newRoster(s.Limits, fdtable.Reserve(s.Limits.Connections+spareFiles))
 	if s.Loops != evloop.None {
-		s.Loops.Add(&s.backlog)
+		s.Loops.Add(&s.responses)
+		s.Loops.AddLast(&s.backlog)
 	}
 	defer s.roster.drain()
 	lobby := newLobby(s.roster, s.admit)
