@@ -48,7 +48,7 @@ Excusing those waits up to a constant 50 ms was tried too. Bystanders of a surge
 
 ## What other draws showed
 
-- `TestServiceReturnsForGoodAfterOneSlowLink` relapses ([F12](bugs/f12-slow-recovery.md)) in 3 seeds of 24, and did in 4 before. For a while two of those were among its six, and were marked. A later count over 48 seeds found 8, against 6 before, and none among the six.
+- `TestServiceReturnsForGoodAfterOneSlowLink` relapses ([F12](bugs/f12-slow-recovery.md)) in 3 seeds of 24, and did in 4 before. Two of those are now among its six, and are marked. A count over 48 seeds, with other draws, found 8 against 6 before.
 - A slow node kept three replicas for 20 s too long. Its full link had lost some reports, and that moment's silence began its grace anew. It no longer does.
 - The one marked seed of `TestNoSeedKeepsABystanderWaitingAsASurgeOn300KeysFillsTheLinks` passes, and has lost its mark. So has seed 9000000046, which showed H14.
 
