@@ -176,6 +176,10 @@ The sampled routers held their lock for 50 to 90% of the time, yet only 16% of o
 
 The newer build then met the faults. Losing the hottest leader's machine refused nobody, and the longest answer took 2.4 s. While routers restarted, no bystander was refused before the last second, whose requests met the next fault. The generators of one starved machine fell 5 s behind. **The loss of a zone was void, by our mistake:** the lost machine was still frozen, and in another zone, so a fifth of all partitions had no majority, and three quarters of the bystanders were refused. In both earlier runs at full size it had happened to lie in the lost zone. The script now wakes it first.
 
+## The third run
+
+Where does the time go at full size with the router's new path and the cheaper nodes? Do hot keys get their room there, and do starved routers stand aside? There is budget for one run, with at most the loss of a zone.
+
 ## What stands in the way
 
 CPU is within 1.3 times its limit, and the typical request within 2.5 times the loaded network's. In order:

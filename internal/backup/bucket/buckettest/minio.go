@@ -18,7 +18,7 @@ func startMinIO(t testing.TB, program string) *url.URL {
 		t.Fatal(err)
 	}
 	address := &url.URL{Scheme: "http", Host: free.Addr().String()}
-	free.Close()
+	_ = free.Close() // it only found a port
 	id, secret := Credentials["AWS_ACCESS_KEY_ID"], Credentials["AWS_SECRET_ACCESS_KEY"]
 	server := exec.CommandContext(t.Context(), program, "server", "--quiet", "--address", address.Host, t.TempDir())
 	server.Env = []string{"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + id, "MINIO_ROOT_PASSWORD=" + secret, "MINIO_BROWSER=off", "MINIO_UPDATE=off"}
