@@ -1,6 +1,6 @@
 # A third off the nodes
 
-**Result.** At the peak a request costs the nodes about 28% less. In production's shape it costs 3% less, **where the target was a third**.
+**Result.** At the peak a request costs the nodes about 15% less in [the last comparison](#all-of-it), and cost 28% less in longer runs before it. In production's shape **nothing was gained that shows, where the target was a third**.
 
 ## The problem
 
@@ -61,3 +61,32 @@ The switch gathered for a second, but at the peak it is the size that ends a gat
 | With the filter and the larger cache | 422, 423, 429 | 3.3, 3.3, 3.2 |
 | **And writes evaluated in their turn** | 417, 420, 425; again 421, 415, 422 | 3.2 to 3.4 |
 | And longer gathering | 422, 420, 421 | 3.2 to 3.4 |
+
+## All of it
+
+`aec8214f` and the finished build ran in turn for 6 s, with the three loads side by side. The latter has the router's changes too. The host withheld much CPU from the first run of `aec8214f`. No answer was wrong.
+
+| nodes' µs for a request | `aec8214f` | after |
+|---|---|---|
+| The peak, on six cores | 56.0, 48.1, 43.8 | 41.1, 36.9, 40.9 |
+| and requests a second | 49,117, 57,581, 65,222 | 61,643, 69,675, **64,293** |
+| `--preset streams` | 875, 770, 732 | 787, 750, **793** |
+| `--preset nodes --routers 20` | 405, 441, 430 | **438**, 431, **437** |
+
+The preset's own 200 routers were not run.
+
+## What stands in the way
+
+At production's rate a node's CPU is elastic: whatever a turn saves makes the next batch smaller. The same build took 292 µs with 1.2 wake-ups on a starved host, and 412 with 3.1 on a quiet one. This is one profile of that shape on an idle machine:
+
+| | % of the CPU | % of the switches between threads |
+|---|--:|--:|
+| Sockets, TLS and encoding | 28 | 11 |
+| Syncs, with their stamps and the syncer's wake-ups | 18 | 39 |
+| Go's scheduler, and the loops' sleeps | 15 | 40 |
+| Raft, and the groups' turns | 17 | 4 |
+| Admitting, evaluating, applying and committing | 15 | 3 |
+
+So even with no store at all, a third would not be saved. A fifth of the switches follow goroutines that end, which are extra loops and tasks that have stepped aside. **That is the next thing to trace.**
+
+[Three changes to syncs](../experiments/floods/rations-and-denials.patch) had one or two runs each, beside a build without, most of them on a starved host. `O_DIRECT` with `O_DSYNC` saved 3 and 6%. Letting the syncer's thread play the turn that follows saved 1 and 3%. Syncs 1 ms apart saved nothing. None was kept on so little evidence.

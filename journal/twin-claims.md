@@ -28,5 +28,5 @@ A twin isn't counted against the ration of claims while its first is under way, 
 
 ## What it gains
 
-In one run of `bench transactions --preset latency` for each build, on an idle machine, the median went from 1.86 times an update's to **1.48. The target of 1.2 is missed**: the claim's round trip to its leader remains.
-
+In three runs of `bench transactions --preset latency` for each build, in turn on an idle machine, the median was 1.87, 1.94 and 1.85 times an update's before, and **1.33, 1.42 and 1.42** after. An earlier pair gave 1.86 and 1.48.
+**The target of 1.2 is missed**: the claim's round trip to its leader remains. Across two partitions it is 2.0 in both.

@@ -121,6 +121,26 @@ That shows nothing either way, since the builds differed as much in the first ha
 
 What would close the gap is a refusal at the router (reasoned). A router can see a `PutItem`'s index key, but not that of an `UpdateItem` that only sets a score, which is how most leaderboards are written. We did not build the half that would help only the benchmark.
 
+### Two more designs, and a ceiling of 10,000
+
+These are one run each of `bench index --preset flood`, with 8 s of flood, on an idle machine, once [writes were evaluated in their own turn](../a-third-off-the-nodes.md). The calm's p99 was 3.8 to 5.2 ms. The last columns are the mean of the slowest 1%, in ms. No answer was wrong.
+
+| | others' p99, ms | ratio | network | queue | disk | log | execute |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before, on a noisier host | 25.7 | 6.4 | 3.1 | 3.1 | 6.6 | 6.2 | 10.4 |
+| As it is | 21.5 | **4.1** | 2.6 | 3.5 | 11.2 | 5.2 | 3.1 |
+| Lone entries of denials every 100 ms, not 15 | 17.6 | 4.7 | 3.1 | 2.8 | 8.3 | 5.2 | 1.5 |
+| Rations after 30 ms, not 500 | 13.9 | 3.4 | 1.8 | 2.2 | 7.8 | 4.4 | 1.6 |
+| Both | 9.9 | 2.6 | 1.7 | 1.7 | 5.8 | 3.7 | 1.7 |
+| As it is, at a ceiling of 10,000 | 14.0 | 3.6 | 2.4 | 2.0 | 5.6 | 3.8 | 1.7 |
+
+An earlier set on a noisy host had 37.2, 19.3, 17.9, 77.5 and 27.2 ms for the last five rows.
+
+**At a ceiling of 10,000 the whole flood is served**, and others still slow 3.6 times. So what remains is 25,000 writes a second on one table's threads and on one disk that six nodes share, whether or not they are refused. The longest wait is now for the leader's own sync.
+**Neither design reaches 2, and [both were left out](../../experiments/floods/rations-and-denials.patch).** Later denials hold clients' connections several times as long, which [has starved bystanders in pools](../checking-every-throttle.md). Early rations refuse bursts that the queue absorbs today.
+
+Beside `batches` at a ceiling of 10,000, others' p99 rose 2.2 times in one run. The extra time was in the network, the log and the router, and not in the nodes' queues. Nothing was tried for that.
+
 ## Crowds
 
 A crowd's answers and connections now wait with the refusals. **No gain was shown:** `counter` had 3.1 ms before, and 3.0 and 3.3 after; `top-100` had 2.5, and then 2.8 and 2.5.
