@@ -113,7 +113,18 @@ A conditional update with four clauses took 89 µs of a router on the Xeon, agai
 A text gets an [outline](../internal/data/expr/outline.go) the second time that it comes. A fuzz test gives one outline other requests' names and values, and compares the bytes, the sizes and the errors with the parser's.
 In `BenchmarkDecoding`, on the Xeon, the whole update went from 19 to 23 µs and 41 allocations to 13 µs and 20. That includes looking operators up in an array, and not a map.
 
-With TLS to the clients, those expressions were 5% of the router's profile afterwards, and TLS about a tenth.
+With TLS to the clients, filling in those expressions was 5% of the router's profile afterwards, and TLS about a tenth.
+
+These are such updates over TLS, on five cores of the Xeon (`bench peak --parts peak --updates --reads 0 --keys 20000 --callers 1024 --duration 3s`). The later build has all the changes here, and the nodes'.
+
+| | `aec8214f` | `5e20e179` |
+|---|---|---|
+| Thousands a second | 15.4, 17.8, 15.2 | 17.1, **16.7**, 18.5 |
+| The router, µs | 104, 91, 107 | 90, 90, 84 |
+| The nodes | 167, 149, 175 | 151, 148, 137 |
+| The generators, which did the same work in both | 72, 65, 73 | 69, 66, 64 |
+
+Set against the generators the router saves 2 to 10%, which is less than decoding alone had promised.
 
 ## All together
 
@@ -144,4 +155,4 @@ The tournaments had 16 cores each, which is too few for that preset, and the thr
 - **The cluster uses 7.5 of its nine cores at the peak**, where etcd uses 8.1. One table has one thread on each node. We didn't trace the idle time.
 - **At 5,000 a second the nodes are seven tenths of the cost.** Control is 32 µs, mostly waking for its catalog's heartbeats. Beating less often would save perhaps 12, but changes its failover for a twentieth of a core in a whole cluster, so we left it.
 - **A refusal's 7 µs in the nodes** is a thousand logged inquiries a second. Longer gaps [have starved pools](checking-every-throttle.md#what-it-costs).
-- **Not timed:** [a build without the shared counters and the tables' lock](../experiments/router-path), which would bound what sharing still costs.
+- **Not timed:** the presets `nodes` and `streams`; a tournament alone on an idle machine; four loops under a flood of handshakes; and [a build without the shared counters and the tables' lock](../experiments/router-path), which would bound what sharing still costs.
