@@ -78,7 +78,6 @@ func borrow[T interface{ Close() }](ctx context.Context, n *node, table uint64, 
 func (backupHost) ForgetIDs(into *wire.Dedup, ids []byte) { partition.ForgetIDs(into, ids) }
 
 func (h backupHost) Load(ctx context.Context, table uint64, load *wire.LoadCommand) error {
-	h.node.background.Loading(h.node.now())
 	h.node.background.SpendForFollowers(h.node.now(), len(load.Items)+len(load.Records)+len(load.Ids))
 	w, result := h.node.workerOf(table), make(chan error, 1)
 	w.inbox.post(func(now time.Duration) { w.shard.LoadItems(now, table, load, func(err error) { result <- err }) })

@@ -55,7 +55,6 @@ type Budget struct {
 	paidAt [kinds]time.Duration // when each kind will have paid for what it has done
 	rate   float64
 
-	bulkUntil   time.Duration
 	repairUntil time.Duration
 	duePace     float64 // bytes a second, in each direction, at which repairs meet their deadline
 
@@ -92,16 +91,6 @@ func (b *Budget) Repairing(now time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.repairUntil = now + time.Second
-}
-
-// Loading says that some of the work fills a restored table or a new index. It must be said again within a second.
-func (b *Budget) Loading(now time.Duration) {
-	if b == nil {
-		return
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.bulkUntil = now + time.Second
 }
 
 // SpendForFollowers charges for what a restore's followers will write, which the next Spend then waits for.
@@ -163,10 +152,8 @@ func (b *Budget) share(now time.Duration, kind Kind) float64 {
 
 func (b *Budget) tolerance(now time.Duration) tolerance {
 	switch {
-	case now >= max(b.repairUntil, b.bulkUntil):
-		return usualTolerance
 	case now >= b.repairUntil:
-		return bulkTolerance
+		return usualTolerance
 	case headroom*b.duePace > max(b.share(now, SendingSnapshots), b.share(now, ReceivingSnapshots)):
 		return overdueTolerance
 	}

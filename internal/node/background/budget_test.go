@@ -23,7 +23,6 @@ type machine struct {
 	writes   int           // of 390 KB, that a hot key tries each second
 	repair   bool
 	urgent   bool
-	loading  bool
 
 	now    time.Duration
 	using  float64
@@ -48,9 +47,6 @@ func (m *machine) run(length time.Duration) (p99 time.Duration, got [kinds]float
 			if m.now >= restsUntil[i] {
 				if do(kind, stride); m.repair {
 					m.Repairing(m.now)
-				}
-				if m.loading {
-					m.Loading(m.now)
 				}
 				if m.urgent {
 					m.Hurry(m.now)
@@ -78,20 +74,6 @@ func TestWorkTakesWhatRequestsCanSpareOnAnyDisk(t *testing.T) {
 		p99, got := m.run(2 * time.Minute)
 		if p99 > 2*calm || got[Jobs] < capacity/8 {
 			t.Errorf("of %.0f MB/s it took %.0f, and the p99 went from %v to %v", capacity/mb, got[Jobs]/mb, calm, p99)
-		}
-	}
-}
-
-func TestANewIndexGetsMoreThanOtherWorkAndKeepsTheTailWithinTwiceTheCalm(t *testing.T) {
-	for _, capacity := range []float64{100 * mb, 1000 * mb} {
-		m, calm := repairing(capacity, 500*time.Microsecond)
-		m.workers, m.repair = []Kind{Jobs, Jobs, Jobs, Jobs}, false
-		_, usual := m.run(time.Minute)
-		m.loading = true
-		p99, got := m.run(time.Minute)
-		t.Logf("of %.0f MB/s it took %.0f, and other work %.0f. The p99 went from %v to %v", capacity/mb, got[Jobs]/mb, usual[Jobs]/mb, calm, p99)
-		if p99 > 2*calm || got[Jobs] < 1.2*usual[Jobs] {
-			t.Fail()
 		}
 	}
 }

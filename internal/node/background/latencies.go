@@ -29,11 +29,8 @@ type tolerance struct {
 
 var (
 	usualTolerance = tolerance{factor: 1.5, share: 0.015}
-	// Somebody waits for a restore or a new index. This keeps a client's p99 within twice its calm p99, which lies above the tail.
-	// The share is small because the drift adds to it: by 1% of requests, if there are 500 a second.
-	bulkTolerance = tolerance{factor: 2.5, share: 0.0025}
 	// Until a repair ends, one more failure can stop a partition, so it doesn't give way for a few milliseconds.
-	// This keeps a client's p99 within 10 ms, of which the router and the network take some, or twice its calm p99.
+	// This keeps a client's p99 within 10 ms, of which the router and the network take some, or twice its calm p99, which lies above the tail.
 	repairTolerance = tolerance{factor: 2.5, least: 8 * time.Millisecond, share: 0.0075}
 	// One that would miss its deadline may do twice the harm.
 	overdueTolerance = tolerance{factor: 5, least: 16 * time.Millisecond, share: 0.0075}

@@ -8,9 +8,8 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A portion is from about a hundred small entries to four hundred, as change.bytes counts them. Each waits for the last to arrive,
-// so small ones are slow, and large ones are bursts. It is halved when the indexes' nodes ask for a long rest, and doubled when they don't.
-const leastPortionBytes, portionBytes = 64 << 10, 256 << 10
+// portionBytes is about a hundred small entries, as change.bytes counts them. Larger portions are bursts, which slow other requests: see journal/cheaper-repairs.md.
+const portionBytes = 64 << 10
 
 // mostSteps lets one step be read while another is delivered. Only the older one sends, or each rest would end in twice the burst.
 const mostSteps = 2
@@ -20,22 +19,6 @@ const mostSteps = 2
 type backfills struct {
 	stepping  []*Source
 	restUntil time.Duration // as the indexes' nodes have asked
-	portion   int           // the last one's limit
-	longRest  bool          // they have asked for one since
-}
-
-func (b *backfills) rest(now, length time.Duration) {
-	b.restUntil, b.longRest = max(b.restUntil, now+length), b.longRest || length > Period
-}
-
-func (b *backfills) nextPortion() (bytes int) {
-	if b.longRest {
-		b.portion /= 2
-	} else {
-		b.portion *= 2
-	}
-	b.portion, b.longRest = min(max(b.portion, leastPortionBytes), portionBytes), false
-	return b.portion
 }
 
 func (b *backfills) release(s *Source) {
@@ -126,7 +109,7 @@ func (s *Source) readStep(st *step) {
 func (s *Source) continueStep(now time.Duration) {
 	w, st := &s.walk, s.walk.step
 	backlog, index := &st.sender.backlog, st.sender.feed.Table
-	for room := s.f.backfill.nextPortion(); len(st.Records) > 0 && room > 0; st.Records = st.Records[1:] {
+	for room := portionBytes; len(st.Records) > 0 && room > 0; st.Records = st.Records[1:] {
 		if r := st.Records[0]; !st.overtaken[string(r.Change.Item)] && !backlog.has(r.Change.Item) {
 			c := backlog.add(now, s, r)
 			c.setOwed(true)

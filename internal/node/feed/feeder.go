@@ -102,7 +102,7 @@ func (f *Feeder) Turn(now time.Duration) (more bool) {
 func (f *Feeder) Receive(now time.Duration, from string, r *wire.FeedReceipt) {
 	if x := f.sender(r.Index); x != nil {
 		f.epoch = max(f.epoch, r.Epoch)
-		f.backfill.rest(now, time.Duration(r.RestNs))
+		f.backfill.restUntil = max(f.backfill.restUntil, now+time.Duration(r.RestNs))
 		x.receive(now, from, r)
 	}
 }

@@ -154,7 +154,6 @@ func (e *entries) applied(took bool) {
 	}
 	var restNs int64
 	if work > 0 {
-		s.host.cfg.Background.Loading(s.now)
 		restNs = int64(s.host.cfg.Background.Spend(s.now, background.Jobs, work))
 	}
 	for _, d := range j.deliveries {

@@ -135,9 +135,6 @@ func (f *feeding) Propose(cmd *wire.FeedCommand, done func(took bool)) bool {
 
 func (f *feeding) Read(work int, read func(store.Reader), done func(now time.Duration)) {
 	s := f.l.s
-	if work > 0 {
-		s.host.cfg.Background.Loading(s.now)
-	}
 	s.jobs = append(s.jobs, &Job{Terms{Flow: queue.Flow{ID: f.l.g.name.Table, Hot: work > 0}, Long: true, Background: work}, feedJob{s.clock, read, done}})
 }
 
