@@ -413,6 +413,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H440](h440-a-salvage-misses-a-moves-newcomer.md) | a salvage took an old copy, and deleted the latest, if a move had ended unheard | fixed |
 | [H441](h441-replicas-that-are-down-agree.md) | `compare` said that replicas agreed while all of them were down | fixed |
 | [H710](h710-a-torn-file-with-an-old-sum.md) | two power cuts in a row could make a node set a sound store aside | fixed |
+| [H712](h712-a-split-as-a-node-stops.md) | a split just before a planned reboot left its pieces waiting for a dead node | fixed |
 | [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 | [H680](h680-a-refused-deletion-holds-up-a-backup.md) | in a write-once bucket, an operator's backup waited up to ten minutes for a deletion that was being refused | fixed |
 

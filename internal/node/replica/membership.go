@@ -146,7 +146,7 @@ func (l *Leader) proposeMembership(cc *raftpb.ConfChangeV2) {
 // Split proposes to cut the partition as planned.
 // The pieces stay on the same nodes, and this replica founds each new one.
 func (l *Leader) Split(now time.Duration, proposal uint64, plan split.Plan) error {
-	if !l.mayChange() || memberAs(l.state.Desc, wire.Member_OUTGOING) != nil {
+	if !l.mayChange() || memberAs(l.state.Desc, wire.Member_OUTGOING) != nil || l.needsSeal(now) {
 		return errBusy
 	}
 	if plan.Pieces[0].First != l.state.Desc.First || plan.Pieces[len(plan.Pieces)-1].Last != l.state.Desc.Last {

@@ -166,13 +166,20 @@ func (c *core) sealIntact(now time.Duration, a asker) bool {
 	return c.steadyWith(a.Replica, mayBeCommitted)
 }
 
-// wouldSpoilSeal reports whether giving a learner a running voter's place would spoil a seal that the group is about to need, since another voter is down.
-func (c *core) wouldSpoilSeal(now time.Duration, learner *wire.Member) bool {
-	desc := c.state.Desc
+// needsSeal reports whether the group is about to need a seal that this replica holds: a voter is stopping for a reboot, and another is down.
+// The leader then keeps the group steady. That delays little, since the group is without a majority from the stop until the next run is heard.
+func (c *core) needsSeal(now time.Duration) bool {
+	members := c.state.Desc.Members
 	return slices.ContainsFunc(c.seals.held, func(held heldSeal) bool {
+		asker := func(m *wire.Member) bool { return m.Votes() && m.Address == held.address }
 		otherDown := func(m *wire.Member) bool { return m.Votes() && m.Address != held.address && !c.alive(m) }
-		return held.heir == 0 && now < held.lapses && c.alive(desc.Member(learner.Replaces)) && slices.ContainsFunc(desc.Members, otherDown)
+		return held.heir == 0 && now < held.lapses && slices.ContainsFunc(members, asker) && slices.ContainsFunc(members, otherDown)
 	})
+}
+
+// wouldSpoilSeal reports whether giving a learner a running voter's place would spoil a seal that the group is about to need.
+func (c *core) wouldSpoilSeal(now time.Duration, learner *wire.Member) bool {
+	return c.needsSeal(now) && c.alive(c.state.Desc.Member(learner.Replaces))
 }
 
 // steadyWith reports whether this replica and another are plain voters of a partition that

@@ -230,6 +230,7 @@ func TestAnOperatorsWordCountsAtOnceIfTheHolderHasAnswered(t *testing.T) {
 func TestAReplicaWithASplitInItsLogWritesNoSeal(t *testing.T) {
 	st := sealStage(t, "c")
 	gatherSeal(st)
+	st.actors["c"].shard.DropSeals() // a leader that knew of the reboot would put the split off
 	st.sever("a", "c")
 	hideCommits(st, "b", 0)
 	st.admin(loggedSplitAt, splitOp())
@@ -250,6 +251,24 @@ func TestASealedNodeCountsThoughARunningVoterWasOrderedToMoveBesideADeadOne(t *t
 	st.run(time.Second)
 	st.restart("b", haltSealed(st))
 	st.wantCount(1, 1)
+}
+
+// A split drops the seals, and the node may stop before it has asked for those of the pieces.
+func TestASealedNodeCountsThoughASplitWasOrderedBesideADeadOne(t *testing.T) {
+	st := sealStage(t, "a")
+	st.kill("c")
+	st.run(time.Second)
+	gatherSeal(st)
+	st.order(loggedSplitAt, splitOp())
+	st.run(100 * time.Millisecond)
+	st.restart("b", haltSealed(st))
+	st.wantCount(1, 1)
+	st.wantCount(loggedSplitAt, 0)
+
+	st.admin(loggedSplitAt, splitOp())
+	if st.run(time.Second); st.holder("b", 1) == st.holder("b", loggedSplitAt) {
+		t.Error("the partition doesn't split after the reboot")
+	}
 }
 
 func TestANodeThatStopsForARebootWaitsForAChangeOfVotersToEnd(t *testing.T) {
