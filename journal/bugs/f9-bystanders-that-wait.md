@@ -331,3 +331,8 @@ Their eventual reads and the sound partition's requests all waited the same 3 s.
 
 **Fix.** Requests of a partition without a lease come last in the queue. In `TestAPartitionWithoutALeaseDoesNotStarveItsNeighbour`, all of the neighbour's 80 requests waited over 50 ms before, and at most four do now.
 A partition that is asked for more than its own slice is still refused, which is [H14](h14-no-tokens-for-a-lone-majority.md).
+
+## A leader that fails twice and stays
+
+Seed 24000000034 is marked for a write that took 3.0 s. Its leader had a bad network for 1.7 s, and half a second later was paused for 0.7 s. No successor was elected.
+The write spent 29 ms on that node and the network, so it waited at its router. That router's backlog for the node drained 1.1 s after the pause, and the other two routers' 0.3 and 0.8 s after it. Why they took so long was not traced.
