@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-**Result.** 600 nodes and 200 routers serve 99% of 1.5 million requests a second with no wrong answer, but slowly, and refuse about one bystander's request in 200. Requests mostly wait, and the worst of it is on the few routers whose hosts withhold their CPU. [The second run](#the-second-run) has the current table, and [what stands in the way](#what-stands-in-the-way) comes last.
+**Result.** 600 nodes and 200 routers serve 93 to 97% of 1.5 million requests a second with no wrong answer, but slowly, and refuse about one bystander's request in 1,000. Requests mostly wait, and nearly all of the misses are on the routers' machines whose hosts withhold their CPU. [The third run](#the-third-run) has the current table, and [what stands in the way](#what-stands-in-the-way) comes last.
 
 ## The questions
 
@@ -180,15 +180,72 @@ The newer build then met the faults. Losing the hottest leader's machine refused
 
 Where does the time go at full size with the router's new path and the cheaper nodes? Do hot keys get their room there, and do starved routers stand aside? There is budget for one run, with at most the loss of a zone.
 
+`cb2f5541` ran once, without faults, on a third set of 253 machines, for 189 core-hours. Their hosts were about as bad as the second set's, but **it is another set, so the last column is no fair comparison**. The generators now passed over a router whose `/readyz` failed.
+
+| | the limit | `cb2f5541` | the second run |
+|---|---|--:|--:|
+| Served in the calm, and in the tournament, of the ordinary requests offered | all | **97.3%, 92.7%** | 99.3%, 99.1% |
+| Wrong answers | 0 | 0 in 91 million | 0 |
+| Bystanders refused: calm, tournament | 0 | 0.06%, 0.14% | 0.53%, 0.34% |
+| Bystanders' reads in the calm: typical, slowest 1% (ms) | Two bare round trips: 46 under this load, and 6 idle | 100, **3,249** | 92, 1,307 |
+| The same in the tournament | | 119, **3,961** | 110, 1,414 |
+| Hot keys' requests served a second, and the most of the budget used | about 50,000, as on one cell | 43,459, 99% | 1,431, 79% |
+| CPU for a request: router and nodes (µs) | 335 together | 125 and 304 | 126 and 296 |
+
+| phase, in seconds | half had finished | 90% | the last |
+|---|--:|--:|--:|
+| 600 nodes start | 2.1 | 2.2 | 2.4 |
+| 30,000 tables are created | 24.6 | 24.6 | 24.6 |
+| 200 routers start at once, and load every map | 2.9 | 3.1 | 4.0 |
+
+| cores of eight, in the calm | routers' machines | storage machines |
+|---|--:|--:|
+| Computing: Heatsink, with its system calls | 1.8 | 3.0 |
+| Computing: the load generators | 1.5 | |
+| Sending: the tunnel, and the machine's own service and kernel workers | 1.75 | 2.15 |
+| Idle while a disk works | 0 | 0.5 |
+| Idle | 2.2 | 1.9 |
+| Withheld by the host: the mean, and the worst | 1.1, 4.7 | 0.9, 5.0 |
+
+**Hot keys now get their room.** Nodes were 16 ms late and tolerated 27. They served 65,000 a second at first, and 30,000 at the worst.
+
+**The work on the peak bought nothing here.** Nothing batches at this shape, so CPU is where it was, at 1.3 times its limit.
+
+**Why the last were last.** A fifth of the routers stood aside at any time, which is the most that control allows. They were on 28 machines.
+
+| generators on machines whose routers | were always ready (72) | stood aside (28) |
+|---|--:|--:|
+| Bystanders refused: calm, tournament | 0.009%, 0.002% | 0.18%, 0.51% |
+| Other ordinary requests refused, or never sent | 0.009%, 0.03% | 10%, 27% |
+| Bystanders' reads in the calm: p50, p99, longest (ms) | 82, 449, 2,489 | 243, 7,175, 21,473 |
+| In the tournament | 102, 536, 2,998 | 238, 7,318, 14,605 |
+| Mean ms in the calm: router, to the node and back, replication | 14, 35, 44 | 41, 84, 44 |
+| And between the generator and its router | 3 | **448** |
+
+**So this run can't show that standing aside helps, and it may have made things worse.** A generator shares its router's machine. When the router stands aside, the generator is just as starved, and must now send through that machine's tunnel, and not loopback, on thousands of new connections. That is where its time went. A real client is on another machine (reasoned: no run had that, or ignored `/readyz` on these hosts). The other 72 machines' routers took on that load, and still refused next to nothing.
+
+### One cell through the faults
+
+With the script mended, the same build ran a tenth of the size once, for 12 core-hours. These hosts withheld 0.7 to 1.0 cores, and three from the worst. Every answer of 29 million was right.
+
+| | bystanders refused | their reads: p50, p99 (ms) | other ordinary requests refused, or never sent |
+|---|--:|--:|--:|
+| Calm | 1 of 134,156 | 25, 952 | 0.07% |
+| The tournament | 0 | 32, 467 | 0.006% |
+| The hottest leader's machine is frozen | 0 | 46, 449 | 0 |
+| All routers restart | 0 | 39, 340 | 0.08% |
+| A zone is frozen | 0 | 55, 952 | 0.08% |
+
+No bystander waited over 3.4 s. The calm's refusals all came within seven seconds, and were not traced.
+
 ## What stands in the way
 
-CPU is within 1.3 times its limit, and the typical request within 2.5 times the loaded network's. In order:
+CPU is within 1.3 times its limit, and the typical request within 2.2 times the loaded network's. In order:
 
-1. **Nothing moves load off a starved router.** A slow node hands over what it leads, but a slow router stays ready, and each generator is tied to one. It could fail `/readyz` while it is far later than its nodes say that other routers are, so that a load balancer repeats the work elsewhere. The benchmark's clients would have to heed that.
-2. **Lateness that is always there starves hot keys**, and wastes the budget.
-3. **A lost zone** refused 3.3% of bystanders, four fifths as `busy`. Survivors had 1.7 cores idle. It is not traced.
-4. **A restart under load takes 5 s, against 2.5 s for all routers at once when idle.** It is not traced.
-5. **The machines.** A bare round trip takes five times as long under load as idle, and carrying the packets takes 1.6 to 2.1 cores beside Heatsink's 1.9 to 2.9. No run at a lower rate was made, so we don't know at what rate every target would hold on them.
+1. **The rig.** Generators on starved machines make nearly all of the misses. Give them machines of their own, and run with and without `--ignore-readyz` on one set. Only that can say whether standing aside should stay.
+2. **The machines.** A bare round trip takes seven times as long under load as idle, and carrying the packets takes 1.75 to 2.15 cores beside Heatsink's 1.8 to 3.0. On one cell at four tenths of the rate, bystanders' median was within 3 ms of a bare round trip in the calm, and 10 in the tournament, and nobody was refused. The full size has not been run at a lower rate.
+3. **A lost zone** leaves each partition at the pace of its slower survivor, and some survivors are starved. It has not been run at full size since the windows changed.
+4. **Packets for each request.** Sockets, syncs and waking threads are [60% of the nodes' CPU](a-third-off-the-nodes.md), and no change has touched those.
 
 ## A tournament on one machine
 

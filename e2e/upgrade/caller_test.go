@@ -87,14 +87,16 @@ func dig(value any, path ...string) any {
 	return value
 }
 
-func (c caller) await(target string, in Fields, want any, path ...string) {
+func (c caller) await(target string, in Fields, want any, path ...string) (answer any) {
 	c.t.Helper()
 	Check(c.t, workload.Until(Patiently(c.t), func() error {
-		if got := dig(c.must(target, in), path...); got != want {
+		answer = c.must(target, in)
+		if got := dig(answer, path...); got != want {
 			return fmt.Errorf("%s says %v, not %v", target, got, want)
 		}
 		return nil
 	}))
+	return answer
 }
 
 func (c caller) awaitActive(table string) {
@@ -151,8 +153,9 @@ func (c caller) survey() Fields {
 	}
 	for _, name := range dig(said["ListTables"], "TableNames").([]any) {
 		table := name.(string)
-		c.awaitActive(table)
-		for _, target := range []string{"DescribeTable", "DescribeTimeToLive", "Heatsink.DescribePartitions"} {
+		// One answer must do for both, since a table on demand is updated for a moment as the level rises.
+		said["DescribeTable "+table] = c.await("DescribeTable", Fields{"TableName": table}, "ACTIVE", "Table", "TableStatus")
+		for _, target := range []string{"DescribeTimeToLive", "Heatsink.DescribePartitions"} {
 			said[target+" "+table] = c.must(target, Fields{"TableName": table})
 		}
 		said["tags of "+table] = c.must("ListTagsOfResource", Fields{"ResourceArn": dig(said["DescribeTable "+table], "Table", "TableArn")})
