@@ -4,11 +4,13 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## The main job
 
-- **At full size, the first things to take** are in [where the time goes](where-the-time-goes.md#what-stands-in-the-way): a starved router stays ready, constant lateness starves hot keys, and a lost zone's refusals are untraced. No run was made at a lower rate.
-- **A router on a poor host still falls behind** (F14): 10,500 to 14,000 of 15,000 a second, in [one rough run](routers-lock.md) from before the naps. A router of four cores has three loops, and four are untried. The beat over every busy node is half of its lock's time.
+- **At full size, first [give the load generators machines of their own](where-the-time-goes.md#what-stands-in-the-way).** The last run can't show that routers which stand aside help, and its p99 was 3.2 s, against 1.3 on other machines before. It had no faults, and none was made at a lower rate. No test on real processes covers standing aside, and a router on a lastingly bad host returns every 30 s for about 3.
+- **A router on a poor host still falls behind** (F14). Among 600 nodes its lock is held for 80% of the time at 28,000 requests a second. Four loops on four cores have not been timed under a flood of handshakes. Routers give hot keys 40% of a window, so they refuse most once a round trip passes about 80 ms.
+- With [ambient lateness](ambient-lateness.md), bystanders' waits of over a second rose 5% in the scorecard's shapes with full links. Pools and large budgets were not scored again.
+- Admission is still larger than in 0.4, and half-price reads added to it.
 - **Pools' targets are missed narrowly** in [keys that heat slowly](pools.md#results). Seats are blind behind a proxy for HTTP, to clients over about 2.5 ms away, and to the benchmarks' own game servers, which pick a router for each request. Batches, pages and transactions have no seats.
-- **A flood on an index's key, and a table of large batches** (F13), were neither changed nor timed again. At a ceiling of 500 the flood's table has about 160 partitions, so most refusals pay for an entry of denials. Try a ceiling of 10,000 first.
-- **The peak is 1.45 times etcd's**, where the trial patches had reached 1.9. The router's path is untouched. [A filter of request IDs](../experiments/cheaper-nodes) saves 2 to 10% of nodes' CPU, and was left out because it never forgets. `peak --preset nodes`, updates over TLS and bystanders' p99 through a failover were not timed, nor were huge pages alone since they have been paced. No test guards the yield before a nap.
+- **A flood on an index's key** raises others' p99 4.1 times, and large batches 2.2 (F13). Two designs together reached 2.6 for the flood, but hold connections or refuse bursts. Nothing was tried for batches.
+- **The peak is about 1.85 times etcd's, and production's shape has gained nothing.** Sockets, syncs and scheduling are 60% of the nodes' CPU there, and a fifth of their switches between threads follow goroutines that end, which is untraced. At the peak 1.5 of nine cores are idle. A token still costs a transaction 1.4 times an update, against 1.2. `heatsink-lab calls` has not been rerun on an idle machine, and a `Query` of 400 KB does much of its work twice. No test guards the yield before a nap.
 - On real processes, seats turn long waits into a few refusals: 16 to 56 in two shapes, from 0 to 7. At a budget of 100,000, waits come from one node's saturated thread.
 - `bench transactions --preset hot-pool` leaves two to four writes undecided in each run, with no fault, as it did before reservations.
 - A line's excess is refused within 100 ms only [once it has stood for seconds](thin-streams.md#what-it-misses).
@@ -23,11 +25,10 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Control, repairs and bulk work
 
-- **Control takes about 30 s to settle at 2,000 nodes**, against 10, and has no marked test. Its lock costs 15 µs for each partition. Knowing every leader after a failover took 10 to 15 s at 1,200, where an earlier trial on another machine had 8, so it may have become slower. A change to a table went from 42 to 67 ms, in one run each.
-- A new control process spreads every crowded table, even while a third of the nodes are down: 193 moves in 7 s. That may compete with repairs.
-- **A lost zone is rebuilt at 23 to 30 MB a second**, against 50, and bystanders' p99 then rises fivefold. [That was on one shared disk](repair-deadlines.md), and needs a disk for each node. A sender reads each separated value by itself, which is 40% of a rebuild's CPU. The last tenth of a rebuild took a quarter of its time.
-- Stalls of 47 to 68 ms show in the stage "execute", with no repair too. The four longer ones of the earlier trial are still unexplained.
-- A restore under traffic and a backfill have not been made faster. [An import](imports.md#every-core) reaches five times its old rate, not eight, and [a backup of all tables](backup-sets.md#more-jobs-for-a-large-cluster) keeps a third of 600 nodes busy.
+- **Control took about 30 s to settle at 2,000 nodes**, against 10, and has no marked test. It has not been timed there since it paces full reports. At 1,200 nodes it knows every leader in 9 s with 24,000 tables, and 18 with 45,000.
+- **A lost zone is rebuilt at 18 to 38 MB a second**, against 50, and in the smaller trial writes' p99 reached 2 s, [before and after this release's changes](cheaper-repairs.md). The disk was not the cause. Survivors' CPU crept up with the repair at its floor, and in a small copy read amplification rose from 3 to 63. Next, run the same traffic with no rebuild, and with a cache of production's size. This has no marked test.
+- A returning zone with 240 partitions, 4.4 GB behind, had not caught up in 90 s, twice, on overloaded cores.
+- A restore under traffic reaches 34 MB a second, against 45, and a backfill 30,000 entries, against 49,500. A restore now pays for its followers, and may be three times slower while requests suffer, which has not been timed. [An import](imports.md#every-core) seems to be at the cluster's limit. The script for a refill beside a dead node exits 2, since its rig never runs `heatsink found`, and 0 once it does.
 - The console's notice of repairs and its column for disks have not been seen in a browser. The hold on a router's stop has not run under systemd or Kubernetes.
 - Deleting one backup from a write-once bucket is tried for ever, and a scheduled set there can start ten minutes late.
 - Idle control costs 0.15 of a core, for etcd's heartbeats, each of which reads its log's folder.
@@ -39,10 +40,18 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - Comparisons of replicas skip the history's rows. The simulation has no salvage.
 - A table without a stream was not timed against the build before. The torture no longer runs transactions or combined writes on such a table.
 - Only `CreateTable` and `UpdateTable` are checked for fields that control of 0.4 would keep unread (`router/levelled.go`). A new field in another call needs the same.
-- For restores to a time: locks don't store their timestamps, and a history must be asked to keep at least new images.
-- If on-demand tables get a budget of 40,000, see that their streams don't get hundreds of shards. One poller lists only 100.
+- An on-demand table's stream keeps one shard under load alone.
 - KCL and Flink have not been run. A stopped consumer can't be shown while others read.
 - Seed 21000900105, outside CI's range, waits for `trust-disks` as documented, which the simulation doesn't excuse. At `5e742ece`, seed 9000950010 left one narrow partition's probe unanswered for 5 s, though it had a leader and a majority. That resembles H14, and was not traced.
+
+## Recovery, exports and on-demand tables
+
+- Recovery raises bystanders' p99 1.16 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
+- Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, a rolling mix with 0.4, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
+- No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
+- An election restarts the bases that are being made. A stuck restore holds up all pruning. Nothing notices a lost file before a restore, or prunes a dead cluster's.
+- If control reboots and loses its catalog seconds later, the store keeps a second cluster, and a new one then needs `--from-cluster`. An unmounted store gives a restore a 400 that says "damaged", and not a 503. `restore-all` exits 0 when it leaves out a table whose recovery was turned off.
+- `heatsink tables` shows whole units beside a budget that eventual reads pay half of. The bound of 110% was not tried at 40,000, idle tables were measured at 3,000, and an import into an on-demand table is no longer split beforehand. The Kubernetes files and the Dockerfile have changed, and were not run. There is no gzip, CORS or PROXY protocol.
 
 ## Limits that could be lifted
 
@@ -67,7 +76,8 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Seen once or twice
 
-- `TestMergesUnderHeavyWritesRefuseNothing` throttled one write at full size, on a busy machine, in a second when every request took 25 to 100 ms. It then passed ten times. That second came just after the processes' start, when they first move memory onto huge pages, so that may be the cause.
+- `TestMergesUnderHeavyWritesRefuseNothing` throttled one write at full size, on a busy machine, in a second when every request took 25 to 100 ms. It has passed twenty times since. Huge pages are [an unlikely cause](tests-that-fail-by-chance.md).
+- A whole torture on four overloaded cores had 52,000 late answers and 2,460 refused bystanders, and broke nothing else. With the race detector, a backfill of 16,000 items didn't end in 240 s while nodes were being wiped.
 - `TestANodeThatIsStuckInItsDiskIsGivenUp` failed once on an overloaded machine, as both survivors stalled on flushes. The torture refused bystanders as `busy` in three runs on that machine, and none once it was quieter.
 - A merge that can't be made times out with a 500 that blames control.
 - The outside check ran once at `704cf05f`, for 121 of its 122 scenarios. No promise about data broke. Nine about service did: P20, P30, P31, P33, P36, P80, P90 and P120 in ways that fit known issues, and P42 by one read that took 1.54 s as a node's link turned slow, which resembles F109. P33 broke 1,986 times in 252,588, and has not been compared with 0.4's count.
