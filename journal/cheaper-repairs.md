@@ -53,7 +53,7 @@ With 1,024 buffers, up to a fifth of the blocks found none free. Sizes from 16 t
 One partition on a node read 512 KiB of items, which is 200 items of 2.5 KB, and spread their entries over the index's 30 partitions: seven to a log entry. It sent a hundred in a turn of 10 ms, and read again only when all had arrived.
 
 - A step now goes on for up to 16 such reads, each paid for by itself, or until it has 256 KiB of entries.
-- A portion grows to four times the size while the index's nodes ask for no long rest, and shrinks when they do.
+- A portion grows to four times the size while the index's nodes ask for no long rest, and shrinks when they do. This and the wider tolerance were [later undone](#two-settings-undone).
 - Two partitions on a node take steps at once, so one is read while the other is delivered.
 - A backfill or a restore may double requests' p99, where other work may raise the p98 by half. In the budget's model that lets it go 2 to 2.5 times as fast.
 
@@ -121,8 +121,24 @@ The old build was not run there, and the final one only on seven cores of an ove
 | New | 10,700 | 21 to 35 | 14.8 | 19 to 129 |
 
 **Small items may now cost other requests more.** In three pairs of `bench index --parts backfill` on those cores, before the share of late requests was lowered, the p99 rose 3.4, 4.3 and 3.7 times, against 2.3, 0.8 and 1.8 with the old build.
-Two later runs gave 1.4 and 5.5, against 1.9, and took 6.8 and 10.7 s, against 11.2. Both of a node's steps then sent at once, and now only one does, which we haven't timed.
+Two later runs gave 1.4 and 5.5, against 1.9, and took 6.8 and 10.7 s, against 11.2. Both of a node's steps then sent at once, and now only one does. [That was timed later](#two-settings-undone).
 Their calms varied severalfold. In the one earlier pair whose time we kept, the backfill took 12 s against 14. On the idle machine the old build's rose 1.7 times, and the new one's run was cut short.
 
 **A zone that returns** ([`returning_test.go.txt`](../experiments/cheaper-repairs/returning_test.go.txt)), with six nodes and a cache of 32 MiB. With 24 partitions, which had missed 0.4 GB, the nodes' memory peaked at 176 to 233 MiB.
 With 240, and 4.4 GB, it peaked at 220 to 281. That was a third run, with no limit on the time: on six cores of an overloaded machine, two had not caught up within 90 s.
+
+## Two settings undone
+
+We then timed `bench index --parts backfill --runs 1 --items 300000 --warm-up 2s --calm 6s --surge 10s` alone on an idle machine, in turn with `aec8214f`, with a new seed for each pair. Nothing was refused, and no answer was wrong.
+
+| | p99 in the calm, ms | beside the backfill | ratio | the backfill, s |
+|---|---|---|---|---|
+| `aec8214f` | 2.97, 2.90, 3.01 | 5.07, 4.39, 4.85 | 1.71, 1.52, 1.61 | 15.5, 15.8, 14.0 |
+| With portions that grow and the wider tolerance (`c7c2b7fd`) | 2.33, 2.61, 2.51 | 4.58, 5.21, 4.76 | **1.96, 2.00, 1.89** | 14.3, 12.6, 12.6 |
+| `aec8214f`, in a second set | 2.93, 2.90, 2.54 | 4.64, 4.91, 4.36 | 1.58, 1.69, 1.72 | 15.9, 15.9, 14.3 |
+| Without those two (`ce27a20c`) | 2.61, 2.82, 2.75 | 4.42, 4.88, **5.28** | 1.69, 1.73, **1.92** | 15.5, 15.4, 13.9 |
+
+The two settings saved about an eighth of the time, and the ratio was higher in every pair. No change may cost bystanders, so [both were taken out](../experiments/cheaper-repairs/bolder-backfills.patch), for restores too. The longer steps and the reading ahead stay.
+
+**The evidence is thin.** One run's 90% interval is about a third below to a half above. In milliseconds the builds hardly differ, since the new one's calm is quicker. And the ratio is still a little higher in every pair without the settings.
+They were not timed apart. The rates above for backfills and restores of large items were measured with larger portions, and have not been measured since.

@@ -149,10 +149,44 @@ Set against the generators the router saves 2 to 10%, which is less than decodin
 
 The tournaments had 16 cores each, which is too few for that preset, and the three worst ran on the machine's first half. No bystander was refused.
 
+## Alone on an idle machine
+
+Those tournaments left it open whether bystanders had been harmed. So the builds ran in turn with the whole machine each, three times, with a new seed for each pair. No answer was wrong, and no bystander was refused.
+The later build is `c7c2b7fd` under `retries`, and `ce27a20c` elsewhere. The tournaments had `--openings 2 --surge 8s`.
+
+| | `aec8214f` | later | etcd |
+|---|---|---|---|
+| `quick,retries`: bystanders' p99 in the calm, ms | 4.18, 2.65, 2.86 | 2.60, 2.57, 2.75 | |
+| In the surge | 8.94, 3.86, 4.44 | 4.27, **4.08**, 4.09 | |
+| Their longest wait | 38, 10, 20 | 19, **18, 34** | |
+| Hot keys' longest | 108, 44, 49 | 79, 42, **90** | |
+| `quick,twice`: in the calm | 3.54, 2.58, 2.91 | 2.65, **2.82**, 2.64 | |
+| In the surge | 4.88, 3.37, 3.66 | 3.36, **3.48**, 3.32 | |
+| Their longest wait | 19, 15, 14 | **20, 20, 48** | |
+| Hot keys' longest | 42, 42, 42 | 40, 40, **98** | |
+| `failover --warm-up 2s --fault-at 5s --surge 9s`: other partitions' reads, p99 after the crash | 3.12, 3.39, 3.22 | 2.69, 3.24, **3.28** | |
+| Their writes | 4.95, 4.57, 4.78 | 3.77, **4.85**, 4.55 | |
+| Served again after | 91, 70, 61 | 79, **112, 341** | |
+| The peak on nine cores, thousands a second | 78, 95, 95 | 111, 117, 111 | 62, 65, 59 |
+| The router there, µs | 44, 38, 38 | 35, 34, 36 | |
+| The nodes there | 54, 44, 44 | 31, 30, 31 | 132, 128, 139 |
+| Refused there as `hot-key` | 32, 0, 4 | **34, 1, 20** | 0 |
+| And as `unreachable` | 0, 4, 0 | **57, 36, 68** | 0 |
+| CPU at 5,000 a second, µs | 591, 511, 532 | 491, 508, 503 | 895, 860, 889 |
+| p99 there, ms | 4.25, 3.17, 3.34 | 2.82, **3.22**, 3.10 | 6.66, 6.42, 7.98 |
+| A refusal, router and nodes, µs | 43, 36, 35 | 34, 33, 34 | |
+| The peak with `--updates`, thousands a second | 79, 72, 78 | 99, 92, 92 | |
+| The router there, µs | 47, 52, 50 | 39, 42, 40 | |
+| Refused there | 12, 38, 93 | 11, 1, 8 | |
+
+In the old build's first run of `retries` the host withheld 37 CPU-seconds, against at most 7 in any other run.
+
+**Bystanders' p99 is no worse.** Their single longest wait was longer in five pairs of six, though under 50 ms. The peak brings more refusals as `unreachable` than it did, which the old build also showed once with updates (53). We traced neither.
+
 ## What stands in the way
 
 - **The floor is higher than we had it.** A load generator only signs, writes, reads and checks, and takes 46 to 50 µs for a request at the peak and 37 for a refusal. The router takes less than that. A third to a half of its time is the kernel's, on clients' sockets.
 - **The cluster uses 7.5 of its nine cores at the peak**, where etcd uses 8.1. One table has one thread on each node. We didn't trace the idle time.
 - **At 5,000 a second the nodes are seven tenths of the cost.** Control is 32 µs, mostly waking for its catalog's heartbeats. Beating less often would save perhaps 12, but changes its failover for a twentieth of a core in a whole cluster, so we left it.
 - **A refusal's 7 µs in the nodes** is a thousand logged inquiries a second. Longer gaps [have starved pools](checking-every-throttle.md#what-it-costs).
-- **Not timed:** the presets `nodes` and `streams`; a tournament alone on an idle machine; four loops under a flood of handshakes; and [a build without the shared counters and the tables' lock](../experiments/router-path), which would bound what sharing still costs.
+- **Not timed:** the presets `nodes` and `streams`; four loops under a flood of handshakes; and [a build without the shared counters and the tables' lock](../experiments/router-path), which would bound what sharing still costs.

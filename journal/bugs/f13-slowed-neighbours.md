@@ -139,6 +139,8 @@ An earlier set on a noisy host had 37.2, 19.3, 17.9, 77.5 and 27.2 ms for the la
 **At a ceiling of 10,000 the whole flood is served**, and others still slow 3.6 times. So what remains is 25,000 writes a second on one table's threads and on one disk that six nodes share, whether or not they are refused. The longest wait is now for the leader's own sync.
 **Neither design reaches 2, and [both were left out](../../experiments/floods/rations-and-denials.patch).** Later denials hold clients' connections several times as long, which [has starved bystanders in pools](../checking-every-throttle.md). Early rations refuse bursts that the queue absorbs today.
 
+Three later pairs on an idle machine, with 8 s of flood, had ratios of 3.5, 3.6 and 3.2 at `ce27a20c` (13.2, 14.6 and 16.7 ms), against 3.3, 3.7 and 4.3 at `aec8214f` (16.2, 15.1 and 19.7 ms). So most of the fall from 7.6 came before `aec8214f`, or from the machine.
+
 Beside `batches` at a ceiling of 10,000, others' p99 rose 2.2 times in one run. The extra time was in the network, the log and the router, and not in the nodes' queues. Nothing was tried for that.
 
 ## Crowds
