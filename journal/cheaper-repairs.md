@@ -53,9 +53,9 @@ With 1,024 buffers, up to a fifth of the blocks found none free. Sizes from 16 t
 One partition on a node read 512 KiB of items, which is 200 items of 2.5 KB, and spread their entries over the index's 30 partitions: seven to a log entry. It sent a hundred in a turn of 10 ms, and read again only when all had arrived.
 
 - A step now goes on for up to 16 such reads, each paid for by itself, or until it has 256 KiB of entries.
-- A portion grows to four times the size while the index's nodes ask for no long rest, and shrinks when they do. This and the wider tolerance were [later undone](#two-settings-undone).
+- A portion grows to four times the size while the index's nodes ask for no long rest, and shrinks when they do. This was [later undone](#two-settings-undone).
 - Two partitions on a node take steps at once, so one is read while the other is delivered.
-- A backfill or a restore may double requests' p99, where other work may raise the p98 by half. In the budget's model that lets it go 2 to 2.5 times as fast.
+- A backfill or a restore may double requests' p99, where other work may raise the p98 by half. In the budget's model that lets it go 2 to 2.5 times as fast. This too was [undone](#two-settings-undone).
 
 ## A restore
 

@@ -100,6 +100,17 @@ That is 27 objects a second for 600 nodes, or 37 if nothing compresses. If such 
 
 In both, the ratio was 1.4 in the surge's first 2 s, while partitions split. With the store down nothing is shipped or ticked, so that is not the cost of shipping. It may be that of having a history, and we haven't found where it arises.
 
+**Again, alone on an idle machine**, at `ce27a20c`: three runs of `--parts shipping --runs 2 --warm-up 2s --calm 4s --surge 7s --ship-every 4s`, each with a new seed, and so six pairs in both orders. No bystander was refused, and no answer was wrong.
+
+| | first | second | third |
+|---|--:|--:|--:|
+| p99 over that without recovery, in the calm | **1.53** (1.13–2.04) | **1.18** (0.96–1.45) | 1.10 (0.87–1.37) |
+| In the surge | **1.13** (0.88–1.45) | **1.23** (1.01–1.50) | **1.18** (0.96–1.44) |
+| Reads' p99 in the surge, without and with, ms | 3.24, 3.60 | 2.66, 3.37 | 2.42, 2.86 |
+| Behind at most, s | 9.4 | 9.3 | 4.8 |
+
+So the miss came neither from sharing the machine nor from the order. Rounds of 4 s are fifteen times as frequent as the default, which we didn't time.
+
 **A backlog** (`--preset backlog --outage 40s --rate 4500`, on nine cores of a busy machine). The target is half of the outage, so 20 s. An outage of an hour was not run.
 
 At first it took 13 and **21 s**. Shipping is background work, whose pace falls to 8 MiB a second on a node that is slow, and this table has few partitions, so we took that to be the limit. A leader that takes more writes than that would never catch up. So a table that the last round left behind now pays an eighth. One run, with the seed that had missed, then took 6.9 s. What that haste costs bystanders was not measured.

@@ -183,6 +183,8 @@ In the old build's first run of `retries` the host withheld 37 CPU-seconds, agai
 
 **Bystanders' p99 is no worse.** Their single longest wait was longer in five pairs of six, though under 50 ms. The peak brings more refusals as `unreachable` than it did, which the old build also showed once with updates (53). We traced neither.
 
+Because of the failover that took 341 ms, against a target of 300, each build ran six more, with `--surge 7s`. The old one took 57, 112, 70, 78, 58 and 63 ms, and the later one 63, 82, 91, **179**, 55 and 72. So the two slowest of eighteen were both the later build's. That is too few to tell, and we have no logs of them.
+
 ## What stands in the way
 
 - **The floor is higher than we had it.** A load generator only signs, writes, reads and checks, and takes 46 to 50 µs for a request at the peak and 37 for a refusal. The router takes less than that. A third to a half of its time is the kernel's, on clients' sockets.
