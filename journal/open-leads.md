@@ -7,10 +7,11 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - **At full size, first [give the load generators machines of their own](where-the-time-goes.md#what-stands-in-the-way).** The last run can't show that routers which stand aside help, and its p99 was 3.2 s, against 1.3 on other machines before. It had no faults, and none was made at a lower rate. No test on real processes covers standing aside, and a router on a lastingly bad host returns every 30 s for about 3.
 - **A router on a poor host still falls behind** (F14). Among 600 nodes its lock is held for 80% of the time at 28,000 requests a second. Four loops on four cores have not been timed under a flood of handshakes. Routers give hot keys 40% of a window, so they refuse most once a round trip passes about 80 ms.
 - With [ambient lateness](ambient-lateness.md), bystanders' waits of over a second rose 5% in the scorecard's shapes with full links. Pools and large budgets were not scored again.
+- **Two things may have become worse with the latest changes to routers and nodes, and neither is traced.** On an idle machine, one failover of nine took 341 ms, and the rest up to 179, where `aec8214f`'s took 57 to 112. And at the peak 37 to 91 requests of 460,000 were refused, mostly as `unreachable`, against 4 to 32.
 - Admission is still larger than in 0.4, and half-price reads added to it.
 - **Pools' targets are missed narrowly** in [keys that heat slowly](pools.md#results). Seats are blind behind a proxy for HTTP, to clients over about 2.5 ms away, and to the benchmarks' own game servers, which pick a router for each request. Batches, pages and transactions have no seats.
-- **A flood on an index's key** raises others' p99 4.1 times, and large batches 2.2 (F13). Two designs together reached 2.6 for the flood, but hold connections or refuse bursts. Nothing was tried for batches.
-- **The peak is about 1.85 times etcd's, and production's shape has gained nothing.** Sockets, syncs and scheduling are 60% of the nodes' CPU there, and a fifth of their switches between threads follow goroutines that end, which is untraced. At the peak 1.5 of nine cores are idle. A token still costs a transaction 1.4 times an update, against 1.2. `heatsink-lab calls` has not been rerun on an idle machine, and a `Query` of 400 KB does much of its work twice. No test guards the yield before a nap.
+- **A flood on an index's key** raises others' p99 3 to 4 times, and large batches 2.2 (F13). Two designs together reached 2.6 for the flood, but hold connections or refuse bursts. Nothing was tried for batches.
+- **The peak is about 1.8 times etcd's, and production's shape has gained nothing.** Sockets, syncs and scheduling are 60% of the nodes' CPU there, and a fifth of their switches between threads follow goroutines that end, which is untraced. At the peak 1.5 of nine cores are idle. A token still costs a transaction 1.4 times an update, against 1.2. `heatsink-lab calls` has not been rerun on an idle machine, and a `Query` of 400 KB does much of its work twice. No test guards the yield before a nap.
 - On real processes, seats turn long waits into a few refusals: 16 to 56 in two shapes, from 0 to 7. At a budget of 100,000, waits come from one node's saturated thread.
 - `bench transactions --preset hot-pool` leaves two to four writes undecided in each run, with no fault, as it did before reservations.
 - A line's excess is refused within 100 ms only [once it has stood for seconds](thin-streams.md#what-it-misses).
@@ -28,7 +29,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - **Control took about 30 s to settle at 2,000 nodes**, against 10, and has no marked test. It has not been timed there since it paces full reports. At 1,200 nodes it knows every leader in 9 s with 24,000 tables, and 18 with 45,000.
 - **A lost zone is rebuilt at 18 to 38 MB a second**, against 50, and in the smaller trial writes' p99 reached 2 s, [before and after this release's changes](cheaper-repairs.md). The disk was not the cause. Survivors' CPU crept up with the repair at its floor, and in a small copy read amplification rose from 3 to 63. Next, run the same traffic with no rebuild, and with a cache of production's size. This has no marked test.
 - A returning zone with 240 partitions, 4.4 GB behind, had not caught up in 90 s, twice, on overloaded cores.
-- A restore under traffic reaches 34 MB a second, against 45, and a backfill 30,000 entries, against 49,500. A restore now pays for its followers, and may be three times slower while requests suffer, which has not been timed. [An import](imports.md#every-core) seems to be at the cluster's limit. The script for a refill beside a dead node exits 2, since its rig never runs `heatsink found`, and 0 once it does.
+- A restore under traffic reaches 34 MB a second, against 45, and a backfill about as many entries as before: [the bolder one](../experiments/cheaper-repairs) reached 30,000 a second, against 49,500, but slowed bystanders, and was undone. What is left of it may still cost them a little. A restore now pays for its followers, and may be three times slower while requests suffer, which has not been timed. [An import](imports.md#every-core) seems to be at the cluster's limit. The script for a refill beside a dead node exits 2, since its rig never runs `heatsink found`, and 0 once it does.
 - The console's notice of repairs and its column for disks have not been seen in a browser. The hold on a router's stop has not run under systemd or Kubernetes.
 - Deleting one backup from a write-once bucket is tried for ever, and a scheduled set there can start ten minutes late.
 - Idle control costs 0.15 of a core, for etcd's heartbeats, each of which reads its log's folder.
@@ -46,7 +47,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Recovery, exports and on-demand tables
 
-- Recovery raises bystanders' p99 1.16 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
+- Recovery raises bystanders' p99 1.1 to 1.2 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
 - Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, a rolling mix with 0.4, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
 - An election restarts the bases that are being made. A stuck restore holds up all pruning. Nothing notices a lost file before a restore, or prunes a dead cluster's.
