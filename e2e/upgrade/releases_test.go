@@ -147,6 +147,8 @@ func TestTheFoldersSecretsAndBackupsOfEarlierReleasesOpenWhole(t *testing.T) {
 		if r.level >= level.Oldest { // such a cluster keeps its level until an operator finishes the upgrade
 			db.await("Heatsink.DescribeUpgrade", Fields{}, float64(r.level), "Level")
 			db.finishUpgrade()
+			// Control's next review gives a table on demand its new budgets.
+			db.await("DescribeTable", Fields{"TableName": "members"}, 12000.0, "Table", "WarmThroughput", "ReadUnitsPerSecond")
 		}
 		db.await("Heatsink.DescribeUpgrade", Fields{}, float64(level.Newest), "Level")
 
