@@ -95,3 +95,7 @@ It doesn't see a wait that ends by a context or a `select`, a script's limits, o
 | `TestMergesUnderHeavyWritesRefuseNothing` | It passed 3 runs at full size on nine cores of its own, and 7 small ones on the loaded machine. **Huge pages are an unlikely cause of its one throttled write.** In those three runs a collapse took 9 ms at the median and up to 50, which looked guilty. But in a small C program, where collapses took up to 20 ms, a thread that kept touching the page waited only 1.1 to 1.3 ms at the median, and 5 at most. The cause is still unknown. |
 | `TestANodeThatIsStuckInItsDiskIsGivenUp` | It passed 15 runs on the loaded machine, 7 of them at full size. |
 | `TestACrowdOfHotIndexKeysCostsOnlyItself` | Only `.ci/explore` runs it, so it can't block a change. We didn't run it. |
+
+## One that the reading missed
+
+`TestTheFoldersSecretsAndBackupsOfEarlierReleasesOpenWhole` failed in two runs of CI's jobs, each time for the review in which an on-demand table takes its new rules, up to a second after the level rises. First the table was `UPDATING` between a wait for `ACTIVE` and the next call. We mended that, saw that the same review could also fall between two surveys, and guessed that it came too soon to. It didn't. The test now waits for the new budgets, and then passed 16 runs of 16.
