@@ -55,13 +55,30 @@ func TestTheTestsOfKnownIssuesAreMarked(t *testing.T) {
 	}
 }
 
-func TestTheReadmeListsJustTheKnownIssues(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, "README.md")["README.md"], "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	named, listed := matches(`\b([DFHK]\d+|S\d\d)\b`, section), labelsOf(strings.Join(knownIssues(t), "\n")) // S3 is no bug
-	for _, bug := range slices.Concat(named, listed) {
-		if !slices.Contains(named, bug) || !slices.Contains(listed, bug) {
-			t.Errorf("%s is in only one of README.md and docs/known-issues.md", bug)
+// The README names only the worst bugs. Each of those must be open, and any that gives a wrong answer is among them.
+func TestTheReadmeNamesOpenBugsAndEveryWrongAnswer(t *testing.T) {
+	readme := section(t, "README.md", "Known issues")
+	if !strings.Contains(readme, "](docs/known-issues.md)") {
+		t.Error("README.md doesn't link to the whole list")
+	}
+	named, listed := matches(`\b([DFHK]\d+|S\d\d)\b`, readme), labelsOf(strings.Join(knownIssues(t), "\n")) // S3 is no bug
+	for _, bug := range named {
+		if !slices.Contains(listed, bug) {
+			t.Errorf("README.md names %s, which isn't in docs/known-issues.md", bug)
 		}
 	}
+	for _, bug := range labelsOf(section(t, "docs/known-issues.md", "Lost data and wrong answers")) {
+		if !slices.Contains(named, bug) {
+			t.Errorf("%s loses data or gives a wrong answer, and README.md doesn't name it", bug)
+		}
+	}
+}
+
+func section(t *testing.T, page, heading string) string {
+	_, text, found := strings.Cut(read(t, page)[page], "\n## "+heading+"\n")
+	if !found {
+		t.Fatalf("%s has no section %q", page, heading)
+	}
+	text, _, _ = strings.Cut(text, "\n## ")
+	return text
 }

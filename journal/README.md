@@ -6,6 +6,8 @@ moves on; [docs/](../docs) says how things are now. Designs that lost are kept i
 
 Heatsink is written and tested by language models. An *independent check*, or on older pages a *tester*, is a model that wrote none of the code in question. Labels such as P30 are such a check's own numbers for the promises.
 
+A label such as D781 or F13 names a bug, and [bugs/](bugs/README.md) has a page for each. Its letter is the harm that was first seen: **D** for lost data or a wrong answer, **H** for a hang or a crash, **F** for fairness (bystanders, budgets and overload) and **S** for security. **K** marks the known issues of 0.3 that had no label then. The number only tells one bug from another.
+
 Many figures were taken on a machine that was busy with other work, and are marked as rough. Counts of refusals and
 wrong answers don't suffer from that. Latencies do.
 
