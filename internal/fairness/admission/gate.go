@@ -3,7 +3,7 @@
 // A request must pass four limits: its partition's ceiling, its table's budget, the work already
 // in flight, and its node's network. Each only says whether it has room for a request of this class (package heat).
 // If one hasn't, a hot key is refused. Any other key waits, unless those that rank no worse overload that limit.
-// docs/fairness.md tells the whole story.
+// internal/fairness/doc.go tells the whole story.
 //
 // A Gate belongs to one single-threaded shard. It has no clock, goroutine or socket, and
 // a table without traffic costs it no ticks, no messages and next to no memory.

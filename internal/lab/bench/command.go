@@ -1,4 +1,4 @@
-// Package bench holds the benchmarks of heatsink bench. docs/benchmarks.md says what each measures, and how.
+// Package bench holds the benchmarks of heatsink bench. docs/performance.md says how they measure.
 //
 // A benchmark has two halves. Its play half drives a rig, which runs trials
 // against a store. Its judge half turns the recorded trials into a report, and does no I/O.

@@ -2,7 +2,7 @@
 //
 // Stand-in nodes report to control, obey its orders and answer routers. They share one true map, so they need no Raft.
 // They store nothing, admit everything and split only for a budget. Stand-in routers watch, report and load maps.
-// All stand-ins, and the load, run in the caller's process. docs/benchmarks.md says how to run it.
+// All stand-ins, and the load, run in the caller's process. "heatsink-lab scale --help" says how to run it.
 package scale
 
 import (

@@ -45,5 +45,5 @@
 // A file's prefix is its subject: request_ for the path of a call, retry_ for request IDs and what keeps a refusal true, txn_ for
 // transactions, index_ for global indexes, history_ for streams, backup for backups, and group_ for replicas. The rest tie the shard to its node.
 //
-// Begin with request_call.go and request_serve.go, which are the path of a request.
+// Begin with request_call.go and request_serve.go, which are the path of a request. retry_doc.go explains how retries are kept safe.
 package shard

@@ -11,7 +11,7 @@ import (
 // wantsTiming reports whether the client has asked where its request's time goes.
 //
 // The answer tells a slow queue from a slow disk or network, and makes nothing faster. It is off by default because it adds to
-// every reply, at a cost that was not measured. Ask for it while you look into latency, as the benchmarks do (docs/benchmarks.md).
+// every reply, at a cost that was not measured. Ask for it while you look into latency, as the benchmarks do.
 // It has no journal entry of its own.
 func (c *call) wantsTiming() bool { return len(c.http.Header.Get("x-heatsink-timing")) > 0 }
 

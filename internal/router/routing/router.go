@@ -11,7 +11,7 @@
 //	the agenda         it pauses between tries
 //
 // A call leaves a stream only for a reason: an answer, its deadline, a broken connection, or news of another leader.
-// Silence alone never makes it be sent again. See docs/overload.md.
+// Silence alone never makes it be sent again. See internal/fairness/doc.go.
 package routing
 
 import (

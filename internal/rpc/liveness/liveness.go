@@ -3,7 +3,7 @@
 //
 // Lateness must reduce traffic, so everything that depends on it is derived here: the [Pace] of
 // batches, and the allowance that is added to every wait for an answer. Both are zero in calm.
-// docs/overload.md tells the whole story.
+// internal/fairness/doc.go tells the whole story.
 package liveness
 
 import (

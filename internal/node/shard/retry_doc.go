@@ -1,0 +1,106 @@
+package shard
+
+// # How retries are kept safe
+//
+// This is the whole protocol behind two promises: a write takes effect at most once, and an answer that says "no effect" is true.
+// docs/retries.md has what clients need to know, and the table atop router/dynamo/noeffect.go says what each answer needs.
+//
+// One write can exist as several attempts: an SDK's retries, a proxy's repeats, or a copy that someone captured. They can go
+// through different routers, and arrive in any order, minutes apart. The application sees only the answer to the last attempt
+// that it waited for.
+//
+// For example, attempt 1 sits in a paused router. The SDK gives up on it and sends attempt 2, which is throttled. The application
+// tells its player that the purchase failed. Then the router wakes, and sends attempt 1.
+//
+// Every attempt carries the same request ID, so the leader of the item's partition can tie them together. It keeps three kinds of
+// record under that ID. All three go through the replicated log and are filed under the item's hash, so they survive failovers,
+// moves, splits and merges.
+//
+//   - A result says that the write was decided, and holds its answer. It is in the write's own log entry, and is kept for 26 to
+//     52 minutes.
+//   - A denial says that no attempt has taken effect, and that no earlier one will. It is written before a write is throttled,
+//     and kept for the partition's next 65,536 denials, or 41 minutes if that is sooner.
+//   - A bar says the same for an answer that nobody retries. It is written before a batch or transaction is rejected, or an item
+//     is returned unprocessed, and is kept as long as a result.
+//
+// # What an attempt tells of itself
+//
+//   - Its ID: a transaction's ClientRequestToken, or else X-Heatsink-Request-Id, or else the SDK's amz-sdk-invocation-id. A
+//     transaction whose token and X-Heatsink-Request-Id differ is rejected.
+//   - Its date, from its signature, to the second and by the client's clock. Routers accept dates up to 15 minutes from the
+//     cluster's time.
+//   - Its count, from amz-sdk-request: attempt=2. An SDK takes a new ID for each call, so under that ID the count orders all
+//     attempts. Under an application's own ID or a token, each new call counts from 1 again, so dates must do the ordering.
+//
+// # Results
+//
+// Before a leader evaluates a write, it looks for a result under the write's key and ID (dedup.go). If there is one, it answers
+// with that. Results go into one of two volumes, which are ranges of keys on the disk. The older volume is dropped whole, so no
+// result is ever deleted by itself.
+//
+// # Denials
+//
+// Throttling a write takes these steps, whether the router sheds it or the leader refuses it:
+//
+//  1. The router decodes only the key, and asks the leader whether it has seen the ID. This is an inquiry (routing/inquiry.go).
+//     Those for one node leave together, once a millisecond, or less often if the node is slow to answer. They cost no budget.
+//  2. The leader looks among the writes that it has received and not yet answered, and then among its results (retry_inquiry.go).
+//     If it finds the ID, the router sends the write again, and it gets the first result.
+//  3. Otherwise the leader logs a denial: 8 bytes of the ID's hash, the attempt's count and its date (retry_denials.go). They
+//     share an entry, which leaves with the partition's next write, or once it has eight of them, or after 15 ms. Committing that
+//     entry also proves that the leader had not been replaced.
+//  4. The router answers "throttled".
+//
+// If the leader can't be reached or can't log, the answer is a 503, which promises nothing about other attempts.
+//
+// A router also inquires when a hot key's write was lost with one leader, and the next refuses it. The denial stops the lost try
+// like any abandoned attempt, so the refusal can be passed on. Until it has that denial, the write's outcome is unknown.
+//
+// A denial must stop earlier attempts, and yet let the next retry through. The leader refuses an attempt if any of these holds
+// (attempt.go):
+//
+//   - Its count is lower. Under an SDK's ID that holds whatever its date, so a clock that is set back changes nothing.
+//   - It has an application's own ID or a token, and its date is earlier.
+//   - It has the same date, and no count shows it to be the later one. That covers a proxy's copy.
+//   - It had reached its router before the denial was made, and no count shows it to be the later one.
+//
+// Separately, a router sends a write only while its client is still connected, and the leader has it check again if a denial may
+// have come since (retry_unseen.go). That stops an abandoned attempt whatever its date.
+//
+// A leader keeps its latest denials in memory too. It reads those on the disk only for an attempt that one which it doesn't
+// remember could stop, as after a failover.
+//
+// # Bars
+//
+// A client sends a batch's unprocessed items again under a new ID, and never retries a rejection. So those answers must hold for
+// good, and a denial is too easily dropped. The router has each item's leader log a bar (bar.go), which is stored like a result.
+//
+// Under an SDK's ID, a bar stops attempts of any date. Under an application's own ID or a token, it stops those signed up to its
+// date, and batches that are as large. If the leader has a result instead, the router answers with that.
+//
+// A transaction commits on all its items or on none, so bars on four items of each table are enough. A leader logs 256 bars a
+// second for calls that have paid for no item, and beyond that those calls get a 503.
+//
+// # Obstacles
+//
+// An obstacle is a reason for a rejection that another attempt may not meet: a missing table, an item that doesn't fit its
+// table's keys, a revoked or denied access key, or an ID that this router won't take. There is no item to hold a bar, and
+// Heatsink keeps no other record of it (obstacles.go). So an SDK's retry that meets one is unknown. A transaction that also names
+// a sound table is an exception: a result there is its answer, and a bar there rules out every attempt.
+//
+// # Late copies
+//
+// A copy can arrive after its result has been dropped, or after its table has been replaced. Then only the dates that the client
+// signed give it away (package latecopy).
+//
+//   - If its result was dropped, the partition remembers when the dropped writes were signed, and rejects an unknown ID that was
+//     signed within 10 minutes of those. By then such a signature has normally expired.
+//   - If it is also signed anew, nothing stops it, unless its ID is a UUIDv7. That has a date of its own, and is rejected once it
+//     may have been forgotten.
+//   - If its table was deleted and made again, the old table lists its recent writes for control, and routers refuse those in the
+//     new one. If there are too many to list, they refuse the old table's dates.
+//   - If its table was restored, the backup holds the results, so it gets its first answer. A table that is restored without them
+//     refuses writes for 25 minutes: 15 for a client's fast clock, and 10 for its retries.
+//
+// docs/promises.md lists the cases that remain. The designs that lost are in journal/request-ids.md,
+// journal/checking-every-throttle.md, and the pages of bugs D51 and D96.
