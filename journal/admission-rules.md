@@ -4,7 +4,7 @@
 
 ## Other limits
 
-A node is a limit too. Its level falls as [its network grows late](../docs/overload.md), so keys that come over 25 times a second, and the rest of their surge, are refused before anyone else is slowed. Slower ones are left to [routers' windows](../docs/overload.md#the-window).
+A node is a limit too. Its level falls as [its network grows late](../docs/fairness.md#overload), so keys that come over 25 times a second, and the rest of their surge, are refused before anyone else is slowed. Slower ones are left to [routers' windows](../internal/fairness/doc.go).
 
 Another limit bounds the work in flight, to a fifth of a second of a partition's throughput. Work that ends over 80 ms after its tokens
 would have expired is paid for again, so that the end of a stall can't release both it and the table's savings. What those don't cover is repaid over the next 10 s.
@@ -36,7 +36,7 @@ If hot keys keep a ceiling from filling, a page may take one read from its lower
 
 ## The other queues
 
-Apart from [the wait for tokens](../docs/fairness.md#3-who-may-wait), requests always wait in the same kind of fair queue ([`queue`](../internal/fairness/queue/queue.go)). *Flows* take turns by cost, and a hot key's costs count sixteenfold.
+Apart from [the wait for tokens](../docs/fairness.md#connection-pools), requests always wait in the same kind of fair queue ([`queue`](../internal/fairness/queue/queue.go)). *Flows* take turns by cost, and a hot key's costs count sixteenfold.
 So a small request passes a large one, a flood delays only its own flow, and when the queue is full the longest hot flow loses.
 
 | where | waiting for | a flow is | cost is |
@@ -44,7 +44,7 @@ So a small request passes a large one, a flood delays only its own flow, and whe
 | a router's [backlog](../internal/router/httpd/backlog.go) | an event loop | refusals, or requests of one size over 2 KiB | bytes |
 | a router's [lanes](../internal/router/dynamo/lanes.go) | a core for costly work | a table | bytes |
 | a router's [hold](../internal/router/routing/hold.go) | a leader | a key | requests |
-| a router's [window](../internal/router/routing/window.go) | an overloaded node | a table; a key, if it is [ranked](../docs/overload.md#the-window) | bytes; times the units that the key has asked for |
+| a router's [window](../internal/router/routing/window.go) | an overloaded node | a table; a key, if it is [ranked](../internal/fairness/doc.go) | bytes; times the units that the key has asked for |
 | every [outbox](../internal/rpc/outbox/outbox.go) | the network | a table | bytes |
 | a shard's [inbox](../internal/node/intake/requests.go) | its thread | a table | time, corrected afterwards |
 | a [leader](../internal/node/shard/group_leadership.go) | its term to begin, or a transfer to end | a table | requests |
@@ -60,7 +60,7 @@ Any other request waits up to 4 s for a leader. So does an announced key's, unti
 ## What routers do with refusals
 
 A router's event loops send ordinary requests on first, and write refusals with the time that is left.
-If a write that it would shed may be a retry, the router first [asks the leader about its ID](../docs/reference.md#retries). It sends each node one such request every 4 ms at most, with all the IDs that have gathered.
+If a write that it would shed may be a retry, the router first [asks the leader about its ID](../docs/retries.md). It sends each node one such request every 4 ms at most, with all the IDs that have gathered.
 A table that is over its budget with no hot key has its batches and large requests refused at the router too, once the leaders have refused enough of them ([`waste.go`](../internal/router/dynamo/waste.go)).
 
 ## Mild keys, the reserve, and queues that don't drain
@@ -72,7 +72,7 @@ The others are mild, as long as they together ask for under four fifths of the k
 
 To prevent starvation, a sixteenth of each limit is reserved for busy keys with small items, longest unserved first. The reserve is off when a node has more than 24 of them.
 
-Two signs end [the waiting](../docs/fairness.md#3-who-may-wait) early:
+Two signs end [the waiting](../docs/fairness.md#connection-pools) early:
 
 - **The queue of ordinary requests has grown for half a second**, or hasn't drained in 3 s. No key is to blame, so the limit serves what it can and refuses the rest.
 - **The queue neither grows nor drains, and nobody is being refused.** The clients' pools of connections are then full, which hides the excess.

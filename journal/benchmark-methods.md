@@ -1,6 +1,6 @@
 # The benchmarks' workloads and targets
 
-[Benchmarks](../docs/benchmarks.md) says how to run them, and [measuring](measuring.md) why they are made this way. This entry defines each workload and target as it was in 0.3, so that its figures can be understood later.
+[Benchmarks](../docs/performance.md#running-the-benchmarks) says how to run them, and [measuring](measuring.md) why they are made this way. This entry defines each workload and target as it was in 0.3, so that its figures can be understood later.
 
 ## Reading a report
 
@@ -121,7 +121,7 @@ ceiling for each key. With `--reshape off` the ceilings are those of its partiti
 | `twice`, `retries` | Traffic grows to twice the budget; and hot keys' clients also try ten times |
 | `warm`, `slow` | The hot keys were busy before, or heat up slowly |
 | `small-table` | A hot key's fair share looks like one player's burst |
-| `announced` | The hot keys are [announced](../docs/events.md) ahead, as a list. Add it to any other preset |
+| `announced` | The hot keys are [announced](../docs/fairness.md#announcing-an-event) ahead, as a list. Add it to any other preset |
 | `large-items`, `huge-items` | Hot items of 32 KB and of 300 KB. The latter take 25 s to fill |
 | `sudden` | Twice the budget with no ramp, through 20 routers |
 | `shifting` | Twice the budget, on 300 other keys every 3 s. Room and fairness are worked out for each set |
@@ -144,7 +144,7 @@ The last three rows come from 32 to 512 callers in a closed loop, against a budg
 ## shared
 
 On a table that [shares reads](../docs/reference.md#shared-reads), one key is read strongly 50,000 times a second and written 100 times, after a calm in which it isn't used. Throughout, other keys
-of its partition get 100 requests a second, and the whole table 2,000. It needs about 24 cores, and with `many-routers` it needs [several machines](../docs/benchmarks.md#load-from-several-machines): 32 cores can't run 200 routers at this rate.
+of its partition get 100 requests a second, and the whole table 2,000. It needs about 24 cores, and with `many-routers` it needs [several machines](../docs/performance.md#running-the-benchmarks): 32 cores can't run 200 routers at this rate.
 
 | target | how it is judged |
 |---|---|
@@ -217,7 +217,7 @@ tables the worst one counts. If the generators fail to offer 90% of the load tha
 
 Presets add idleness, a crash or a pause of the node that holds the table's pool, tiny updates to large items, and a ceiling below the
 budget. `even` offers 80% of the budget, of which nothing may be refused. `wide` is 200 routers and 100,000 writes a second; its
-300,000 requests a second need about 20 cores for generators and routers alone, or [several machines](../docs/benchmarks.md#load-from-several-machines).
+300,000 requests a second need about 20 cores for generators and routers alone, or [several machines](../docs/performance.md#running-the-benchmarks).
 
 ## failover
 
@@ -311,7 +311,7 @@ Its default is a twentieth of `--preset production`; set `--rate` to about half 
 
 ## fleet
 
-One long opening on a running cluster, among the many tables of [`scale`](#scale), with load from [several machines](../docs/benchmarks.md#load-from-several-machines). Hot keys' clients try ten times.
+One long opening on a running cluster, among the many tables of [`scale`](#scale), with load from [several machines](../docs/performance.md#running-the-benchmarks). Hot keys' clients try ten times.
 The many tables' traffic grows through three quarters of the 40 s warm-up, so `--by-second` shows the rate at which a cluster gives way. You make the faults, and name their times, counted from
 the surge's start, with `--event`; the report has a table for each. The benchmark prints the hottest key, whose leader `heatsink locate` finds.
 
@@ -385,7 +385,7 @@ The generators hold at most 32,768 attempts in flight. Beyond that they send lat
 **To see why.** `--by-second` prints one row a second: outcomes, latency, packets and drops, probes, the pool's messages, elections, and each role's CPU and memory. `--metric SERIES` adds any series of `/metrics`,
 and `--dir` keeps the members' logs. While it runs, the benchmark prints an `nsenter` command that reaches the members' metrics, by links that are never capped.
 
-**On separate machines.** With `--endpoints` nothing is capped, and you make the fault, from 7 s after `--start-at`. The load, the checks and the report are the same, and [several machines](../docs/benchmarks.md#load-from-several-machines) can share it.
+**On separate machines.** With `--endpoints` nothing is capped, and you make the fault, from 7 s after `--start-at`. The load, the checks and the report are the same, and [several machines](../docs/performance.md#running-the-benchmarks) can share it.
 `--watch` names members whose metrics a machine reads, for elections, CPU and memory. Give `capacity` its `--from` and `--up-to`, since one machine can't tell when the cluster has given way.
 
 ```sh

@@ -136,4 +136,4 @@ At `51c8855a`, with seeds 5301 to 5303, no bystander was refused and no answer w
 | `packed` | 0.98, 1.08, 1.08 | 7, 6, 10 | 36, 35, 38 | 1, 1, **0.50** |
 | `retries` | **1.67, 1.74, 1.52** | 14, 23, 22 | **74**, **132**, 46 | 0.94, 0.95, 0.95 |
 
-In all six [failovers](../docs/performance.md#failover), hot keys' longest wait was 4,000 to 4,003 ms, which looks like a deadline. We don't know how many requests waited so long, or since which commit.
+In all six [failovers](figures-on-the-way-to-0.5.md#failover), hot keys' longest wait was 4,000 to 4,003 ms, which looks like a deadline. We don't know how many requests waited so long, or since which commit.

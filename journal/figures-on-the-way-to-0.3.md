@@ -46,7 +46,7 @@ go run ./cmd/heatsink-lab scorecard --first 910001
 
 This plays 42 hard shapes of surge in the simulation, five seeds each. The figures are from `6bc4a16b`.
 
-| what is [announced](../docs/events.md) | bystanders' requests | refused | took over 1 s |
+| what is [announced](../docs/fairness.md#announcing-an-event) | bystanders' requests | refused | took over 1 s |
 |---|--:|--:|--:|
 | nothing | 718,910 | 151 | 4,148 |
 | the hot keys, by a prefix | 718,891 | **0** | 619 |

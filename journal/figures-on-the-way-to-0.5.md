@@ -4,7 +4,7 @@ What the manual said at `7c705abd`, kept for comparison. The figures came from o
 
 These figures are from a 32-core AMD EPYC virtual machine that ran nothing else, with all processes on it, and with syncs, signatures and TLS between members on. Every answer was checked, and none was wrong. **Missed targets are in bold.** Such machines differ in speed by a quarter or more, so compare figures only within a table.
 
-[Benchmarks](../docs/benchmarks.md) explains the method, [scale](../docs/scale.md) covers large clusters, and the journal has [earlier and further runs](figures-on-the-way-to-0.3.md).
+[Benchmarks](../docs/performance.md#running-the-benchmarks) explains the method, [scale](../docs/scale.md) covers large clusters, and the journal has [earlier and further runs](figures-on-the-way-to-0.3.md).
 
 ## Speed
 
@@ -102,7 +102,7 @@ At `ce27a20c`, three runs of `heatsink bench tournament --preset quick,twice --o
 
 `go run ./cmd/heatsink-lab scorecard --first 910001` plays 42 hard shapes of surge in the simulation, with five seeds each. These figures are from `6bc4a16b`.
 
-| what is [announced](../docs/events.md) | bystanders' requests | refused | took over 1 s |
+| what is [announced](../docs/fairness.md#announcing-an-event) | bystanders' requests | refused | took over 1 s |
 |---|--:|--:|--:|
 | nothing | 718,910 | **151** | 4,148 |
 | the hot keys, by a prefix | 718,891 | 0 | 619 |
@@ -229,7 +229,7 @@ The journal has [every case](overload-rules.md#what-was-measured), and heavier o
 | Builds up over tens of seconds, on hundreds of keys | Those look like returning players. Up to 3 in 1,000 of the players' requests are refused with a budget of 2,000, and about 1 in 7,000 with 10,000. **Announce it**, or raise the budget above its peak. |
 | Exceeds a budget of a few hundred | Up to 7 in 100 of the bystanders' requests are refused, and more wait for seconds. **Announce it**, or raise the budget. |
 
-That is [simulated](#announced-surges), mostly with one seed for each surge, and with game servers that each send 900 requests a second through a pool of 50 connections. It assumes a [load balancer for TCP](../docs/fairness.md#3-who-may-wait). Behind a proxy for HTTP, announce every surge on hundreds of keys that may exceed the budget.
+That is [simulated](#announced-surges), mostly with one seed for each surge, and with game servers that each send 900 requests a second through a pool of 50 connections. It assumes a [load balancer for TCP](../docs/fairness.md#connection-pools). Behind a proxy for HTTP, announce every surge on hundreds of keys that may exceed the budget.
 
 With tens of thousands of requests a second on keys of one partition, list the keys, so that they are spread over the nodes beforehand.
 

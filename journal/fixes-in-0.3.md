@@ -2,13 +2,13 @@
 
 The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the long list behind it, with what each fix costs. Most have [a page of their own](README.md#bugs).
 
-- Within a hot key, [the hottest items are refused first](../docs/fairness.md#the-items-of-a-hot-key). A flood on one item used to get the other items under its partition key refused as often.
+- Within a hot key, [the hottest items are refused first](../internal/fairness/doc.go). A flood on one item used to get the other items under its partition key refused as often.
 - Beside a surge, a bystander whose item cost more than a few percent of the table's budget could wait 3 s and be refused. Its tokens are now gathered ahead of the hot keys'.
 - **[Going back to an old catalog](../docs/runbooks/old-catalog.md) keeps later tables and changes**, even if control's folders are empty. It could lose writes, and bring back a time to live that had been turned off.
   After control's machines have rebooted, no table can be created while two nodes or more are down, so `remove` the nodes that you have replaced.
 - A late copy of a call that met a limit has no effect, nor has one of a split of a table that didn't exist. A merge that has begun is never rejected.
 - A raised budget splits a partition into just as many as it needs, where 65 became 128. So an access key can no longer pass its limit on partitions with a well-timed raise.
-- **A write that ends as throttled was not stored.** A hot key's write is no longer given up as unknown after 30 ms, and [a retry](../docs/reference.md#retries) whose earlier attempt took effect gets that result. If the leader can't be asked, the retry gets a 503.
+- **A write that ends as throttled was not stored.** A hot key's write is no longer given up as unknown after 30 ms, and [a retry](../docs/retries.md) whose earlier attempt took effect gets that result. If the leader can't be asked, the retry gets a 503.
 - A partition whose demand comes in short pulses splits if their mean is over the ceiling. A table over its budget refuses the excess within about a second, also when its clients' connection pools are full.
 - **Where a page of a `Query` or `Scan` ends [depends only on the data, the request and the table's limits](../docs/reference.md#query-and-scan).** Paginators no longer repeat or skip items, a small table comes in one page, and empty partitions cost no budget.
   `LastEvaluatedKey` is always an item's key. Start again any `Scan` whose saved position has `heatsink:resume` or `heatsink:rest`.
@@ -46,11 +46,11 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
   If the disk has no room for that, a new leader still serves reads, [with some exceptions](bugs/h8-full-disk-and-a-crash.md#what-is-open). For that, a write beside a full disk waits for two syncs in turn. A full disk keeps up to 4 MiB allocated for its log, so that it can vote.
 - A node whose compactions are far behind counts as full until they catch up, so writes are refused before they stall. The entries that a catch-up keeps in memory are bounded for each shard, and not only for each partition.
 - A node's store names its cluster, and so does each `etcd-*` folder of control's. Another cluster refuses them even if the file `HEATSINK` in `--dir` is gone.
-- **A router without TLS now rejects a write that has no signed request ID**, as boto3's and the AWS CLI's haven't, since a captured copy could apply again. Serve TLS, start routers with `--private-network`, or [have boto3 sign an ID](../docs/reference.md#request-ids). `dev` sets the flag.
-- A late or captured change to a table, backup, access key or node [has no second effect](../docs/reference.md#request-ids). A late `DeleteTable` could delete the next table of its name, and a captured `CreateAccessKey` yield a new secret. The catalog has new kinds of record for this.
-- A late copy of a write no longer applies to a table that was made again or restored, nor does a copy of a late retry. A table that takes a busy one's name [stays `CREATING`](../docs/reference.md#request-ids) for 3 to 5 s, or until the dates of a busy client with a fast clock have passed, and refuses clients with slow clocks until those have passed the deletion. A restored table refuses the IDs of the deleted one's last writes for 10 minutes.
+- **A router without TLS now rejects a write that has no signed request ID**, as boto3's and the AWS CLI's haven't, since a captured copy could apply again. Serve TLS, start routers with `--private-network`, or [have boto3 sign an ID](../docs/retries.md#request-ids). `dev` sets the flag.
+- A late or captured change to a table, backup, access key or node [has no second effect](../docs/retries.md#request-ids). A late `DeleteTable` could delete the next table of its name, and a captured `CreateAccessKey` yield a new secret. The catalog has new kinds of record for this.
+- A late copy of a write no longer applies to a table that was made again or restored, nor does a copy of a late retry. A table that takes a busy one's name [stays `CREATING`](../docs/retries.md#request-ids) for 3 to 5 s, or until the dates of a busy client with a fast clock have passed, and refuses clients with slow clocks until those have passed the deletion. A restored table refuses the IDs of the deleted one's last writes for 10 minutes.
 - **A backup now holds the request IDs of its table's recent writes**, so a retry doesn't apply again after a restore under the same name. Backups of busy tables are larger and slower for it.
-  A backup of 0.2 has none. If it is restored under its table's name within ten minutes, the table may [refuse retries](../docs/backups.md#backups-of-release-02) until those are over. In another cluster it refuses all writes for 15 minutes, and retries for 25. So it does if 0.2 began the restore.
+  A backup of 0.2 has none. If it is restored under its table's name within ten minutes, the table may [refuse retries](../docs/backups.md#retries-after-a-restore) until those are over. In another cluster it refuses all writes for 15 minutes, and retries for 25. So it does if 0.2 began the restore.
 - A batch under an ID of your own no longer calls an item unprocessed that an earlier attempt then writes. Under that same ID, the item [is refused for the rest of the second](../docs/reference.md#batches). A late copy of `SplitPartition` no longer splits again.
 - An SDK's retry of a batch lists an item that is too large for the budget as unprocessed. It used to get a 500 every time.
 - Operator calls find a table that was made again. A deleted backup can't be listed again, or be deleted just as its restore starts; it leaves an empty file under `deleted/`.
@@ -164,7 +164,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - Access keys [share the places for backups](../docs/backups.md), and take turns at each node. One key could take them all.
 - A node's report changes the catalog's map of a table only once the table's nodes confirm it. [`heatsink rebuild-map`](../docs/security.md#rotating-certificates) mends a map that is false.
 - A captured write can't be applied again by padding its signed ID, and Heatsink's own client signs its IDs.
-- A write that a paused router held [never applies twice](../docs/reference.md#request-ids), however late it comes. IDs are now kept for at least 26 minutes, which takes more disk.
+- A write that a paused router held [never applies twice](../docs/retries.md#request-ids), however late it comes. IDs are now kept for at least 26 minutes, which takes more disk.
 - A table that is made again with another key schema is served by every router as soon as it is `ACTIVE`.
 - As in DynamoDB: every response has `x-amz-crc32`, a `TableId` is a UUID, and a page counts its items' overhead toward 1 MB. `attribute_type(:v, :t)` is accepted, and so is `REMOVE x.y` on an absent item.
   These are now rejected: `attribute_type(a, b)`, `CONTAINS` or `NOT_CONTAINS` with anything but a string, number or binary, `list_append` inside `list_append`, a path into a key attribute,
@@ -176,14 +176,14 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 
 | for programs | what to do |
 |---|---|
-| A router without TLS rejects writes that have no signed request ID, such as boto3's and the AWS CLI's. | Serve TLS, [have boto3 sign an ID](../docs/reference.md#request-ids), or start routers with `--private-network`. |
+| A router without TLS rejects writes that have no signed request ID, such as boto3's and the AWS CLI's. | Serve TLS, [have boto3 sign an ID](../docs/retries.md#request-ids), or start routers with `--private-network`. |
 | A request that costs over 10 s of its table's budget, or 1.45 s of `--ceiling`, is refused. | Raise small budgets: a write of 400 KB needs 40, and a read 10. |
 | `LastEvaluatedKey` is always an item's key. A page also ends at 4 MiB of JSON, and sooner on a budget under 64. | Start again any `Scan` whose saved position has `heatsink:resume` or `heatsink:rest`. |
 | `DescribeTable` has `OnDemandThroughput` only for a table's own limits. Changing to `PAY_PER_REQUEST`, or removing a limit, no longer lowers a budget. | Read the budgets from `WarmThroughput`. Set a limit to lower one. |
 | A write is dropped if its client closes the connection, or its sending half, before the router has sent it on. | Keep the connection open until the answer comes, as all SDKs do. |
 | A `TableId` is a UUID, and `DescribeTimeToLive` can say `DISABLING`. | Accept both. |
 | Of two simultaneous changes to a table, one gets `ResourceInUseException`. An access key's changes are [paced](../docs/security.md#limits-of-a-key), and its calls that aren't for items are [limited in number](request-limits.md#what-bounds-each-kind-of-request). A deleted table counts against its limits until nodes have dropped it. | Retry with backoff. |
-| A table that reuses a busy one's name stays `CREATING` for 3 to 5 s. A table restored from a backup of 0.2 may [refuse writes or retries](../docs/backups.md#backups-of-release-02) for up to 25 minutes. | Wait, or use another name. |
+| A table that reuses a busy one's name stays `CREATING` for 3 to 5 s. A table restored from a backup of 0.2 may [refuse writes or retries](../docs/backups.md#retries-after-a-restore) for up to 25 minutes. | Wait, or use another name. |
 | A batch that is partly written is never rejected, but can get a 500. An item that it left unprocessed under your own ID is refused for the rest of that second. | Retry with backoff. |
 | Scans of items of 512 bytes or more run at about half the speed. A hot key's writes of 16 KiB or more are refused beyond [their share of the disk](../docs/operations.md#background-work). | Allow more time, and retry with backoff. |
 | Strings that aren't valid Unicode are rejected. | Items that were stored so have U+FFFD in place of the bad bytes. |

@@ -1,7 +1,7 @@
 # Telling 1.1 from 1.2
 
 The target is a ratio of two p99s, with a limit of 1.1. The benchmark used to give the median of a few openings' ratios, and call it met or missed. With no surge at all it
-called both. We wanted a verdict that is rarely wrong, and that says so when it can't tell. [docs/benchmarks.md](../docs/benchmarks.md#ratios-and-their-intervals) has the result.
+called both. We wanted a verdict that is rarely wrong, and that says so when it can't tell. [docs/benchmarks.md](../docs/performance.md#running-the-benchmarks) has the result.
 
 Unless it says otherwise, a figure here is from a 32-core AMD EPYC virtual machine that ran nothing else, though its host did. The check is always the same: run openings with no surge,
 whose true ratio is 1, and count how many 90% intervals hold 1. [experiments/intervals](../experiments/intervals) has its first form.

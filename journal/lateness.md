@@ -12,7 +12,7 @@ squeezed for 3 s, did the same. Three loops sustained it, and each was enough al
 Each had a fixed timeout, after which it sent more. [`bench overload`](capped-links.md) was built first. On it `c80e2ca` had a capacity of 740 requests a second behind capped packets, recovered from no trigger within 15 s,
 and served 1.4% of its capacity when offered three times that. With hot keys as the excess, it refused 2,003 of 2,021 bystanders' requests.
 
-[docs/overload.md](../docs/overload.md) has the design. Figures here are of single runs on a busy machine unless they say otherwise, and are of use only beside each other.
+[docs/overload.md](../docs/fairness.md#overload) has the design. Figures here are of single runs on a busy machine unless they say otherwise, and are of use only beside each other.
 
 ## Whose lateness is it?
 
@@ -88,7 +88,7 @@ What is shared is the account and the timers. What a router and a node do about 
 
 ## Results
 
-[docs/overload.md](../docs/overload.md#what-was-measured) has the table of 90 cases of recovery. None collapses any more, and 66 meet the target in all three runs. The machines were virtual, and lost up to 30% of their CPU to their hosts.
+[docs/overload.md](figures-on-the-way-to-0.5.md#overload) has the table of 90 cases of recovery. None collapses any more, and 66 meet the target in all three runs. The machines were virtual, and lost up to 30% of their CPU to their hosts.
 At `2e47fca` only 44 did. This section is as we saw it then, and [recovery](recovery.md) has what the causes turned out to be.
 
 **Retries: 14 of 30.** In the worst case that we looked at, a squeeze of 5 s, the cluster served 7,000 a second from 3 s after its end, which is well over its capacity. That went to the clients' backlog, which was about 5 s of load.

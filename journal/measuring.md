@@ -3,7 +3,7 @@
 The number that matters is a ratio of two p99s of a few milliseconds, with a limit of 1.1. A benchmark can get that
 wrong in either direction. Anything that adds to both p99s pulls the ratio toward 1, and so passes a store that should fail.
 Anything that the surge does to the *generator* fails a store that should pass. This is how each such leak was looked for.
-[docs/benchmarks.md](../docs/benchmarks.md) describes the result.
+[docs/benchmarks.md](../docs/performance.md#running-the-benchmarks) describes the result.
 
 Every figure here is from a 32-core virtual machine on which other programs kept 7 to 24 cores busy. Medians are
 steady there. Tails are not, and the figures show it.

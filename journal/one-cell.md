@@ -118,7 +118,7 @@ In the surge, a tournament asks one table for twice its budget, and its hot keys
 
 A write whose outcome was unknown counts as refused. The last two columns have 1,319 and 13 of those, and the others none.
 
-**What runs out first is the storage machines' CPU, beginning with the slowest machine's.** Its nodes then [send fewer, larger batches](../docs/overload.md) and give leaders to others, and what is still too much is refused.
+**What runs out first is the storage machines' CPU, beginning with the slowest machine's.** Its nodes then [send fewer, larger batches](../docs/fairness.md#overload) and give leaders to others, and what is still too much is refused.
 **Two cores for each node leave no room for the loss of a zone**, though most of that miss was [the routers' machines'](full-size.md#the-cells-5-after-a-zones-loss). On faster machines, `15be8c16` refused 426 bystanders' requests there.
 
 **One large budget holds.** A table of 100,000 writes a second, offered three times that through all the routers, admitted 99.8 to 107.5% of it in every 10 s. The writes that were served had a p99 of 1.0 s,

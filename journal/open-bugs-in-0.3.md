@@ -103,7 +103,7 @@ Test: `TestStoresThatWereSetAsideAsARefillEndedGoBackInTheOtherOrderToo`
 
 ### [H44](seals.md#a-move-beside-a-dead-voter): A planned reboot just after another node's death can still wait for that node
 
-Control takes 3 s to learn that a node has died, and may meanwhile order one of the same partition's running replicas to be moved. If a node stops for [a reboot](../docs/runbooks/reboot.md) during that move, its replica afterwards waits for the dead node, and the partition doesn't serve. No data is lost.
+Control takes 3 s to learn that a node has died, and may meanwhile order one of the same partition's running replicas to be moved. If a node stops for [a reboot](../docs/runbooks/machines.md#planned-reboot) during that move, its replica afterwards waits for the dead node, and the partition doesn't serve. No data is lost.
 
 **What to do:** Reboot only once `heatsink status` shows the other node as down, and no move. To end the wait, run `heatsink trust-disks`.
 
@@ -120,7 +120,7 @@ Test: `TestTwoOfThreeServeAfterAnUpgradeThoughOneIsRestartedDuringTheFounding`
 ## Bystanders, budgets and overload
 
 A *bystander* is an ordinary key that shares a partition with a hot one, and a *surge* is a sudden rise of traffic on some keys. A table has a *budget*, and each partition a *ceiling*, in units a second.
-The refusals in F1, F6 and F17 come from having to guess which keys belong to a surge. [Announcing those keys](../docs/events.md) avoids them.
+The refusals in F1, F6 and F17 come from having to guess which keys belong to a surge. [Announcing those keys](../docs/fairness.md#announcing-an-event) avoids them.
 
 ### [F1](bugs/f1-crowd-fills-the-links.md): Bystanders are slow while a surge fills the network
 

@@ -1,6 +1,6 @@
 # Baselines that a limit has no room for
 
-[Fairness](../docs/fairness.md#when-steady-keys-dont-fit) has the rule. This is how we came to it.
+[Fairness](../internal/fairness/doc.go) has the rule. This is how we came to it.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The exact rules for overload
 
-[Overload](../docs/overload.md) says what an operator sees. This entry keeps every threshold as it was in 0.3, with the whole of the measurements. [Lateness](lateness.md) has the reasons.
+[Overload](../docs/fairness.md#overload) says what an operator sees. This entry keeps every threshold as it was in 0.3, with the whole of the measurements. [Lateness](lateness.md) has the reasons.
 
 ## One account
 

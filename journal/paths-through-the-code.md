@@ -91,7 +91,7 @@ Work that nobody could be given in time is refused while it still can be: a requ
 ## When the network is late
 
 Every router and node keeps an account of how late its round trips are ([`liveness`](../internal/rpc/liveness/liveness.go)). As that grows, hot keys are refused first,
-then batches are spaced out and every timeout is lengthened, and then routers refuse what is still too much. [Overload](../docs/overload.md) has all of it on one page.
+then batches are spaced out and every timeout is lengthened, and then routers refuse what is still too much. [Overload](../docs/fairness.md#overload) has all of it on one page.
 
 ## When something fails
 
@@ -99,7 +99,7 @@ then batches are spaced out and every timeout is lengthened, and then routers re
 |---|---|---|
 | A node crashes | Its peers, by a refused connection ([`peers`](../internal/node/peers)) | Its followers elect at once, and share its partitions ([`election.go`](../internal/node/replica/election.go)). Routers hold ordinary requests meanwhile, and refuse hot keys' ([`hold.go`](../internal/router/routing/hold.go)). |
 | A node pauses, stalls or is cut off | Its peers, after 350 ms without a round trip. They wait a second if it has lately been late ([`punctuality.go`](../internal/node/peers/punctuality.go)), and two if they share no traffic with it | The same. Once replaced, it can confirm no strong read and commit no write. |
-| A node's network is far later than its peers', or its shards are far slower to take up work | The node ([`slowness.go`](../internal/node/peers/slowness.go), [`starvation.go`](../internal/node/peers/starvation.go)) | It hands over all that it leads, until it has [passed a probe](../docs/overload.md#a-slow-node). If a shard has kept work waiting for 2 s, in one wait or several in a row, and so can't, the node falls silent until it has. After `--grace`, control moves its replicas. |
+| A node's network is far later than its peers', or its shards are far slower to take up work | The node ([`slowness.go`](../internal/node/peers/slowness.go), [`starvation.go`](../internal/node/peers/starvation.go)) | It hands over all that it leads, until it has [passed a probe](../docs/fairness.md#a-slow-node). If a shard has kept work waiting for 2 s, in one wait or several in a row, and so can't, the node falls silent until it has. After `--grace`, control moves its replicas. |
 | A router can't reach a leader, or only over a bad link | The router ([`complaint.go`](../internal/router/routing/complaint.go)) | A follower asks for the leader's place. Control gives that node no more leaders until the router can use it again. A replica that asked for the place keeps it for 2 s against complaints of silence, and for a minute against those of a bad link. |
 | A host name leads to another process | That process, since each handshake says whom it means ([`callee.go`](../internal/rpc/link/callee.go)) | The handshake fails, and the dialler looks the name up again. |
 | A leader's disk stalls | The leader, when its followers commit without it ([`lag.go`](../internal/node/replica/lag.go)) | It hands over. |

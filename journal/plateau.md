@@ -117,7 +117,7 @@ And seed 55 has a key that is written ten times a second wait 3 s in admission a
 
 ## The whole benchmark again
 
-At `9e488d2`, with half the packets and all of the above. [The table](../docs/overload.md#what-was-measured) has every case.
+At `9e488d2`, with half the packets and all of the above. [The table](figures-on-the-way-to-0.5.md#overload) has every case.
 
 - **Plateaus are far cleaner:** at most 1 unknown write in a run, where there had been 9, and 1 handover in 18 runs.
 - **Recovery is no better:** 62 of 90 cases, against 66. But the load follows the capacity, which has grown by a fifth or more with packets or CPU as the limit. The late dips without retries are still not traced.

@@ -11,13 +11,13 @@
 | An eventual read returns only what was written. | It reads only applied entries. | Every list returned must be one that writes to that key really made. A write that any read saw must fit the linear order. |
 | **3.** A retried write takes effect at most once. | Its result is stored under its ID, in the item's own batch and under the item's hash. | No write appears twice in an item's list, or finds itself already there. Every replay returns the first result. |
 | **4.** A refusal is explicit, and has no effect. | Once a write may have reached a log, the router says *done* or *unknown*. | A write may not show before one of its attempts was accepted. |
-| A write is *unknown* only after a fault, and [a retry](../docs/reference.md#retries) is not throttled if its write took effect, or still can. | A write that has been sent is waited for. Before a retry is throttled, its leader looks for its ID, and logs that no earlier attempt may take effect. An attempt whose client has hung up is sent no further. | Each unknown answer must come during a fault, or within 10 s of one. A link that is so full that it loses packets counts as one. No throttled attempt may follow one that is known to have taken effect. |
+| A write is *unknown* only after a fault, and [a retry](../docs/retries.md) is not throttled if its write took effect, or still can. | A write that has been sent is waited for. Before a retry is throttled, its leader looks for its ID, and logs that no earlier attempt may take effect. An attempt whose client has hung up is sent no further. | Each unknown answer must come during a fault, or within 10 s of one. A link that is so full that it loses packets counts as one. No throttled attempt may follow one that is known to have taken effect. |
 | Every request is answered within 5 s, with one of the [outcomes](../docs/reference.md#outcomes). | The router gives up after 4 s, or 4.7 s for a page. | Status, error type and headers are checked on every answer. Only a fault of that very router excuses silence. |
 | **5.** A table is admitted at most 110% of its budget in any 10 s. | Only leaders mint tokens, and each token expires within a second. | A sliding window, on a table that is asked for twice its budget. Units are worked out by the client. |
-| **6.** A hot key never throttles or slows its neighbours. [F1, F3, F6, F9, F13 and F17](../docs/known-issues.md#bystanders-budgets-and-overload) break this today. | The hotter a key, the more it must leave in every bucket. | One refused bystander fails the run, whether it got a 400 or a 503, unless its own partition had no majority or its own router was out. Slowing is measured by [the benchmarks](../docs/benchmarks.md), not here. |
+| **6.** A hot key never throttles or slows its neighbours. [F1, F3, F6, F9, F13 and F17](../docs/known-issues.md#bystanders-budgets-and-overload) break this today. | The hotter a key, the more it must leave in every bucket. | One refused bystander fails the run, whether it got a 400 or a 503, unless its own partition had no majority or its own router was out. Slowing is measured by [the benchmarks](../docs/performance.md#running-the-benchmarks), not here. |
 | **7.** A fault may cost time, never a right answer. A node with an old or empty disk catches up before it votes or answers. | A replica that can't prove its disk to be the latest asks the other voters what it may have forgotten. An empty disk is a new member. | All of the above, under the faults. Once a fault is undone, every partition must be healthy within 90 s, every key must take a write, and no process may have exited by itself. |
 | **8.** Whatever has a majority of its members up, with their disks intact, serves and repairs itself. [H4, H8, H14, H25, H31, H32, D36 and F4](../docs/known-issues.md#hangs-crashes-and-majorities-that-dont-serve) break this today. | A process that restarts on the same running machine proves its disk to be the latest, and counts at once. | In the faults `restarts-beside-the-dead` and `rolling-restart-in-the-dark`, members stay down until control and every partition with a majority have served. The simulation allows 5 s. These are the authors' own checks. |
-| **9.** Overload costs only the excess, and hot keys pay first. When its cause has gone, the cluster recovers by itself, under load. [F2, F11, F12, F15 and F29](../docs/known-issues.md#bystanders-budgets-and-overload) break this today. | [Lateness reduces traffic](../docs/overload.md). | `TestServiceReturnsAfterASqueezeWithTheLoadStillOn`, `TestSeedsWithOverload` and `heatsink bench overload`. These too are the authors' own. |
+| **9.** Overload costs only the excess, and hot keys pay first. When its cause has gone, the cluster recovers by itself, under load. [F2, F11, F12, F15 and F29](../docs/known-issues.md#bystanders-budgets-and-overload) break this today. | [Lateness reduces traffic](../docs/fairness.md#overload). | `TestServiceReturnsAfterASqueezeWithTheLoadStillOn`, `TestSeedsWithOverload` and `heatsink bench overload`. These too are the authors' own. |
 
 ## The smaller promises
 
@@ -31,7 +31,7 @@
 | [Transactions](../docs/transactions.md) are atomic, and strictly serializable with each other and with calls for one item. One that was cancelled or refused never shows. | the tables `purses` and `vaults` of every torture, and `TestGoldIsKeptWhileRoutersFailDuringTransactions`. The check looks for a cycle among the orders that values and real time impose, and `TestAnomaliesOfTransactionsAreCaught` lists what it finds |
 | A [local index](../docs/indexes.md) always equals its table, and a strong read through it is linearizable. | the table `ladders` of every torture, `TestSeedsWithLocalIndexes`, `TestIndexesAlwaysEqualTheirTable` and `TestIndexesComeThroughAnImportAndRestores` |
 | A [global index](../docs/indexes.md) shows only states that its items had, no entry goes back, and once writes stop it equals its table. A new one is whole when it can first be read. | the table `leagues` of every torture, `TestGlobalIndexesStayRightWhenTheCatalogGoesBack`, `TestIndexesComeToRestWhateverBefallsControl` and `TestGlobalIndexesComeThroughRestoresAndACopy` |
-| With a surge's keys [announced](../docs/events.md), no other key is refused. That outlasts faults, restarts and control being down. | `TestNoChangeMakesTheScoresWorse`, `TestAnAnnouncementOutlastsFaults`, `TestAnAnnouncementHoldsFromItsAnswerThroughRestartsWithControlDown` |
+| With a surge's keys [announced](../docs/fairness.md#announcing-an-event), no other key is refused. That outlasts faults, restarts and control being down. | `TestNoChangeMakesTheScoresWorse`, `TestAnAnnouncementOutlastsFaults`, `TestAnAnnouncementHoldsFromItsAnswerThroughRestartsWithControlDown` |
 | Within a hot key, the hottest items are refused first. | `TestAFloodedItemCostsTheOtherItemsOfItsKeyNothing` |
 | Splits lose and double nothing, though routers hold old maps. | `TestSplitsUnderHeavyWrites`, `TestTheLeaderFailsDuringSplitsAndMoves`, `TestAFollowerMissesSeveralSplits` |
 | Merges refuse, lose and double nothing, and a majority finishes one without help. | `TestMergesUnderHeavyWritesRefuseNothing`, `TestTheLeaderDiesDuringMerges`, `TestANodeFailsAtEachStepOfAMerge`; every torture and every seed of the simulation merges throughout |
@@ -60,7 +60,7 @@ These are checked in the same way, but by tests that the authors of the code wro
 | Two of three serve after SIGTERM or `kill -9`, though the third never returns. A router that restarts then serves too. | `TestTwoNodesOfThreeServeAfterEveryRestart`, `TestTwoOfThreeServe`, `TestSeedsWithMachinesThatStayDown` |
 | Two of three serve though one missed the split from a neighbour that has since lost its majority. | `TestAMajorityServesThoughANeighbourThatSplitFromItHasNone`, `TestSeedsWithMachinesThatStayDown` |
 | No old copy of a disk passes for the latest, even one of the same run, but for [a mark that was left behind](../docs/promises.md#where-the-promises-stop). | `TestOnlyADiskWithEveryPromisePasses`, `TestOnlyALogThatHasReachedTheMarkResumes`, `TestAMajorityThatMayHaveForgottenWaits`, the fault `forgetful-majority` |
-| A node counts at once after [a planned reboot](../docs/runbooks/reboot.md), though a peer and control are down. A copy of its sealed disk doesn't count once it has run again. | `TestAPlannedRebootBesideADeadNodeNeedsNoOperator`, `TestASealedDiskCountsOnlyOnce`, `TestASealDoesNotVouchForWhatMayBeAnOldDisk`, `TestSeedsWithPlannedReboots` |
+| A node counts at once after [a planned reboot](../docs/runbooks/machines.md#planned-reboot), though a peer and control are down. A copy of its sealed disk doesn't count once it has run again. | `TestAPlannedRebootBesideADeadNodeNeedsNoOperator`, `TestASealedDiskCountsOnlyOnce`, `TestASealDoesNotVouchForWhatMayBeAnOldDisk`, `TestSeedsWithPlannedReboots` |
 | A folder that has lost a file, or mixes two moments, never opens with a gap in its writes. | `TestALostFileLeavesNoHole`, `TestAMixtureOfTwoMomentsLeavesNoHole`, `TestARingAndATreeOfDifferentMomentsOpenAsOneMomentOrNotAtAll`, `TestATreeWithoutASnapshotThatAStartCompletedIsSetAside`, `TestDamageBeforeTheLastWriteIsNeverTakenForTheEnd`, `TestALogThatCanBeReadHasNoHole`, `TestAStoreWithAHoleIsSetAsideAndRefilled`, the faults `mixed-disk`, `lost-file`, `control-mixed-disk` and `control-lost-file` |
 | A false report changes no record of a table, and an operator can rebuild a map that an impostor has spoiled. | `TestAFalseReportIsNotBelieved`, `TestAnOperatorMendsAMapThatAnImpostorSpoiled` |
 | After control has gone back to an old catalog, later tables and changes are kept, and no name is given to two tables. | `TestAnOldCatalogKeepsLaterTablesAndChanges`, `TestNoWriteIsLostThroughARouterThatAnOldCatalogNeverKnew`, `TestTimeToLiveThatWasTurnedOffStaysOffThoughTwoUpdatesComeFirst`, `TestSeedsWithAnOldCatalog` |

@@ -11,7 +11,7 @@ A revoked key stops working at a router as soon as that router hears from contro
 But control makes no change for a key from the moment that it is revoked, whichever router asks. Only what it has already set going is finished.
 A revocation is confirmed once two nodes have recorded it, so that it outlasts the catalog. With fewer up, the key is revoked all the same, but the call gets a 503.
 
-A signature doesn't hide a request, or stop whoever has seen it from sending it again for 15 minutes. The copy of a write or a change [has no second effect](../docs/reference.md#request-ids), but that of a read is answered. Unless you trust the network, start
+A signature doesn't hide a request, or stop whoever has seen it from sending it again for 15 minutes. The copy of a write or a change [has no second effect](../docs/retries.md#request-ids), but that of a read is answered. Unless you trust the network, start
 routers with `--tls-cert FILE --tls-key FILE`. Their client port then speaks only TLS, version 1.2 or later.
 
 ## Limits of a key

@@ -45,7 +45,7 @@ A partition splits when its demand has been over 95% of the ceiling for more tha
 `--split-bytes`, or when its slice of the two budgets is over half the ceiling.
 
 Neighbours merge when, for all of `--merge-after`, their highest loads add up to less than 75% of the ceiling. It makes no difference why they were split, so
-partitions that you split yourself merge too, unless `heatsink:reshape` is `off` or [an event is announced](../docs/events.md). A merge never leaves a partition
+partitions that you split yourself merge too, unless `heatsink:reshape` is `off` or [an event is announced](../docs/fairness.md#announcing-an-event). A merge never leaves a partition
 
 - wider than those that the table's budgets, or its `heatsink:partitions` tag, call for;
 - or with more than 75% of `--split-bytes`.
@@ -55,7 +55,7 @@ requests for the upper partition wait for about two writes' time. A control proc
 
 ## Shared reads
 
-On a table tagged `heatsink:share-reads` = `on`, and for the keys of [an announced event](../docs/events.md), `GetItem`s of one hot item that are waiting together are answered by one read. So are the keys of `BatchGetItem`s,
+On a table tagged `heatsink:share-reads` = `on`, and for the keys of [an announced event](../docs/fairness.md#announcing-an-event), `GetItem`s of one hot item that are waiting together are answered by one read. So are the keys of `BatchGetItem`s,
 and `Query`s of a hot key that have the same index, key condition, direction, `Limit` and starting key.
 The ceiling counts only the reads that the leader makes, so one key's readers can pass it many times over.
 
@@ -71,10 +71,10 @@ A `Scan` is never shared. The tag takes effect as each partition logs it, and ev
 
 ## Combined writes
 
-On a table tagged `heatsink:combine-writes` = `on`, and for the keys of [an announced event](../docs/events.md), the writes that are waiting for one hot key share a log entry. The leader evaluates them in order, and logs the last state of each item with every write's result.
+On a table tagged `heatsink:combine-writes` = `on`, and for the keys of [an announced event](../docs/fairness.md#announcing-an-event), the writes that are waiting for one hot key share a log entry. The leader evaluates them in order, and logs the last state of each item with every write's result.
 The ceiling counts a unit for each KiB of that entry, and at least one. So a counter needs no sharding: at a ceiling of 500, one item takes over 10,000 small updates a second.
 
-- **Each write is still its own.** It has its own condition, returned values and [request ID](../docs/reference.md#request-ids), takes effect at most once, and counts against the budget in full. Every kind of write can be combined, those of a `BatchWriteItem` too.
+- **Each write is still its own.** It has its own condition, returned values and [request ID](../docs/retries.md#request-ids), takes effect at most once, and counts against the budget in full. Every kind of write can be combined, those of a `BatchWriteItem` too.
 - **Ask for little back.** A write takes 17 to 30 bytes of the entry, besides what it returns, which is kept for retries. A result of up to 128 bytes that is much like the last, such as `UPDATED_NEW` of a counter, adds only a few. A larger one counts in full, so with `ALL_NEW` of a 1 KiB item, combining gains nothing.
 - **Writes to different items of the key** share an entry too, but each item is logged in full.
 - **A hot key's writers wait for each other**, for about 2.5 ms at a ceiling of 500. The wait grows with the item's size and the partition's other traffic, up to 30 ms. Keys that aren't hot never wait.
@@ -178,7 +178,7 @@ Each process runs at most eight threads at a time, and between collections lets 
 
 | | DynamoDB | Heatsink | why |
 |---|---|---|---|
-| A retried write | may apply twice | applies once, and returns its first result | That is one of the promises. It takes [a request ID](../docs/reference.md#request-ids), which some older SDKs don't send. |
+| A retried write | may apply twice | applies once, and returns its first result | That is one of the promises. It takes [a request ID](../docs/retries.md#request-ids), which some older SDKs don't send. |
 | Who is throttled | every key of a hot partition | the hot keys | That is the point. |
 | Unused capacity | is saved for five minutes | is saved for under a second | No 10 seconds may pass 110% of the budget. A table that lived on bursts needs a higher one. |
 | A large item on a small table | is served from what was saved | is refused for good as `table-budget` if it costs over 10 s of the budget. One of 400 KB needs a write budget of 40, and a read budget of 10. One that costs over half a second of it may have to [wait until the table has left that much unspent](../docs/reference.md#budgets), and be sent again | The same. On a budget of 5, the largest item that can be written or deleted is 50 KiB, and the largest that can be read 200 KiB. |
@@ -263,7 +263,7 @@ Don't delete that file to start again within 15 minutes of a run that was stoppe
 These were the rules of 0.3 and 0.4. [One rule](restored-tables.md) has replaced them.
 
 Such backups have no request IDs, so a retry of a write that one holds could apply again. That matters only if it is restored under its table's own name, soon after its end,
-and the IDs are not known otherwise. They are known if this release deleted the table, in this cluster, and it [could list its writes](../docs/reference.md#request-ids).
+and the IDs are not known otherwise. They are known if this release deleted the table, in this cluster, and it [could list its writes](../docs/retries.md#request-ids).
 
 If they aren't, the table becomes `ACTIVE` as usual and serves reads. But until ten minutes after the backup's end it refuses, with a 503, every write that may be a retry:
 an SDK's second or later attempt, and any with `X-Heatsink-Request-Id`. `heatsink backups TABLE` says until when. To avoid it, restore under another name.

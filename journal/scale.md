@@ -253,7 +253,7 @@ First the packets. With 120,000 streams between routers and nodes, hardly anythi
 The busiest storage machine's network thread reached 91% as refusals began, and then all of them filled.
 
 **Then Heatsink made it worse.** Nodes that were late were given up by routers and peers. Looking for new leaders then took more packets than serving had, so the cluster served under 3%
-of its load for as long as that lasted. Since then, [lateness reduces traffic](../docs/overload.md).
+of its load for as long as that lasted. Since then, [lateness reduces traffic](../docs/fairness.md#overload).
 
 ### The collapse came back
 

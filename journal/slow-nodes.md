@@ -12,7 +12,7 @@ It also kept its replicas for ever.
 
 ## The decision
 
-The node compares itself with its peers, and stays slow until it has done a peer's work in ballast. Control only counts the grace. [The manual](../docs/overload.md#a-slow-node) has the rule.
+The node compares itself with its peers, and stays slow until it has done a peer's work in ballast. Control only counts the grace. [The manual](../docs/fairness.md#a-slow-node) has the rule.
 Control's two rules are gone. Relief of an overworked node, routers' complaints of one link, and the timing of shards remain, since they answer other questions.
 
 Ballast is the difference between a typical peer's effort and the node's own, as both are measured. So it needs no model of what a request costs, and heavy follower work leaves less to add.

@@ -13,10 +13,10 @@ These come on top of [the manual's](../docs/glossary.md).
 | fence | A counter that is raised to void every write that was evaluated before. |
 | founding | A restart of the catalog from the best copy that control has. |
 | hint | A leader's message to routers that a key is hot. They then *shed*, or refuse, its excess themselves. |
-| lateness | How much [longer than usual](../docs/overload.md) round trips take. |
+| lateness | How much [longer than usual](../docs/fairness.md#overload) round trips take. |
 | lineage | The splits and merges that a partition comes from. A split's results are its *pieces*. |
 | mint | To create tokens. Each leader mints its *slice* of the budget, and lends spare tokens through the table's *pool*. |
-| preparation | An [announced event](../docs/events.md). |
+| preparation | An [announced event](../docs/fairness.md#announcing-an-event). |
 | ring | A node's write-ahead log. |
 | shard | A single-threaded part of a node that owns some tables. It is not a piece of a table. |
 | sweep | A log entry that does one step of upkeep, such as expiring items. |

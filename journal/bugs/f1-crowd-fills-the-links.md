@@ -9,7 +9,7 @@
 
 ## Fix
 
-While requests wait at routers, a leader ranks its busy keys, and a window has [three lines](../../docs/overload.md#the-window), each of which stands or not by itself. A rank costs a key nothing unless the window is short,
+While requests wait at routers, a leader ranks its busy keys, and a window has [three lines](../../internal/fairness/doc.go), each of which stands or not by itself. A rank costs a key nothing unless the window is short,
 so it can be given on far less evidence than a refusal. A line that is cut spares each table's last four requests.
 
 Two more rules came of traces. Bursts of large writes overflowed a link again each time that it had recovered, so ranked keys now grow slowly, and back off when a link stalls. And the ordinary line was cut

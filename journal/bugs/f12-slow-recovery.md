@@ -2,7 +2,7 @@
 
 Everything should be served again within 10 s of the cause's end, with the load still on.
 
-**How it showed.** In 13 of [the 90 cases of `heatsink bench overload`](../../docs/overload.md#what-was-measured), and after three of six plateaus of CPU, service had not returned for good after 15 s. Four of the 13 followed one slow machine.
+**How it showed.** In 13 of [the 90 cases of `heatsink bench overload`](../figures-on-the-way-to-0.5.md#overload), and after three of six plateaus of CPU, service had not returned for good after 15 s. Four of the 13 followed one slow machine.
 Those runs came before the fixes of [F2](f2-standing-for-good.md) and [F7](f7-waits-shut-the-window.md), which may explain some.
 
 The simulation showed it with those fixes in. Three nodes take 1,200 requests a second, and their links can carry at least 1,600. One link is cut to a tenth for 5 s. Service returns while it is still slow, and fails again after it has recovered.
