@@ -25,7 +25,7 @@ Unless a figure says otherwise it is from `f6d0e98`, on a quiet 32-core virtual 
 
 ## A hot key costs only itself
 
-![One opening of the tournament](../docs/opening.png)
+![One opening of the tournament](opening-2f98932.png)
 
 ```sh
 heatsink bench tournament --preset packed --openings 2
