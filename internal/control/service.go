@@ -90,7 +90,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
 	l.backups.Transfers.Use(s.places, s.time.date)
 	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date, s.cfg.Control...)
-	l.shipper = backups.NewShipper(l.backups, s.cfg.ShipEvery, s.time.date)
+	l.shipper = backups.NewShipper(l.backups, s.cfg.ShipEvery, s.time.date, s.time.nodeClocks)
 	var managing sync.WaitGroup
 	err = l.run(term.Commit, func() {
 		managing.Go(func() { l.backups.Run(ctx) })

@@ -58,6 +58,18 @@ func (k *timekeeper) date() int64 {
 	return k.poll.Date(now, k.tally.Agreed(now))
 }
 
+// nodeClocks returns nil until most nodes have been heard.
+func (k *timekeeper) nodeClocks() *wire.NodeClocks {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := clock.Now()
+	earliest, latest, known := k.poll.Span(now)
+	if !known {
+		return nil
+	}
+	return &wire.NodeClocks{EarliestUs: uint64(max(earliest.UnixMicro(), 1)), LatestUs: uint64(max(latest.UnixMicro(), 1)), AgreedMs: k.tally.Agreed(now)}
+}
+
 // TrustClocks needs no record: a date that has passed is as true in a late copy of the call.
 func (s *service) TrustClocks(ctx context.Context, date *wire.TrustedDate) (*wire.Empty, error) {
 	if _, err := s.elected(ctx); err != nil {

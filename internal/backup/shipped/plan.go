@@ -30,7 +30,7 @@ func windowOf(w *wire.RecoveryWindow) Window {
 func Windows(t *wire.ShippedTable) (windows []Window) {
 	for _, stored := range t.GetWindows() {
 		left := windowOf(stored)
-		for _, m := range stored.Misdatings {
+		for _, m := range refused(stored) {
 			windows = append(windows, Window{left.From, min(left.To, int64(m.FromUs/1e6))})
 			left.From = max(left.From, secondAfter(m))
 		}

@@ -22,6 +22,7 @@ type Round struct {
 	last    uint64
 	entries map[uint64]*wire.ShippedTable
 	tables  map[uint64]*progress // those that it ships
+	clocks  Reading
 }
 
 // A Partition is what control knows of one.
@@ -61,6 +62,7 @@ func NewRound(last *wire.ShippingManifest, round, sinceMs uint64, dateMs int64) 
 		r.entries[t.Table.Id] = t
 	}
 	r.useShelf(LinkShelf)
+	r.clocks = Read(last, nil, false)
 	return r
 }
 
@@ -195,6 +197,12 @@ func (r *Round) Backlogged() bool {
 	return false
 }
 
+// ReadClocks is for when the answers are in. It takes what Read takes.
+func (r *Round) ReadClocks(now *wire.NodeClocks, timed bool) {
+	r.clocks = Read(r.next, now, timed)
+	r.clocks.review(r.next)
+}
+
 // Close writes the links and the manifest. The bases must have been sealed before the round began, and are by ID.
 func (r *Round) Close(ctx context.Context, s *Store, bases map[string]*Base, policy BasePolicy) (*wire.ShippingManifest, error) {
 	links := s.NewPacker(r.next.Line, LinkShelf, r.next.Round)
@@ -235,7 +243,7 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 		w = &wire.RecoveryWindow{Began: r.next.Round, Oldest: &wire.BaseMark{FirstRound: r.next.Round}}
 		p.Windows = append(p.Windows, w)
 	}
-	noteMisdatings(w, p.Cursors, p.shipments, r.next.ElapsedMs)
+	r.clocks.noteShipments(w, p.shipments)
 	var cursors keyspace.Map[*wire.ShippingCursor]
 	for _, c := range p.Cursors {
 		cursors.Set(c.Range(), c)
@@ -255,7 +263,8 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 		p.UnbasedBytes += uint64(section.Bytes + sectionOverhead)
 	}
 	if answered && !p.cutShort {
-		if w.ToUs, w.ElapsedMs = max(w.ToUs, p.PendingUs), r.next.ElapsedMs; !p.reshaped {
+		w.ElapsedMs, w.UntimedMs = r.next.ElapsedMs, r.next.Clocks.GetUntimedMs()
+		if w.ToUs = max(w.ToUs, p.PendingUs); !p.reshaped {
 			w.ToUs = max(w.ToUs, closedUs)
 		}
 	}

@@ -78,10 +78,11 @@ func namesAfter(pasts []*past, after string) (names []string) {
 
 // own returns this cluster's past. It needs the store only for a few seconds after an election.
 func (ps *Pasts) own(ctx context.Context) (*past, error) {
-	manifest, line := ps.shipper.Manifest(), uint64(0)
-	if manifest != nil {
-		return ps.cache.ofOwn(manifest), nil
+	if latest := ps.shipper.manifest.Load(); latest != nil {
+		return ps.cache.ofOwn(ps.shipper.reviewed(latest)), nil
 	}
+	var manifest *wire.ShippingManifest
+	var line uint64
 	err := ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 		line, _ = c.Shipping.Line()
 		return nil
@@ -90,7 +91,7 @@ func (ps *Pasts) own(ctx context.Context) (*past, error) {
 		manifest, err = shipped.In(ps.m.store.Archive).Latest(ctx, line)
 		err = storeFailure(err)
 	}
-	return pastOf(manifest, true), err
+	return pastOf(ps.shipper.reviewed(&latestManifest{manifest, time.Now(), false}), true), err
 }
 
 func (ps *Pasts) others(ctx context.Context, own *past) ([]*past, error) {

@@ -33,6 +33,7 @@ type Shipper struct {
 	store    *shipped.Store
 	every    time.Duration
 	date     func() int64
+	clocks   func() *wire.NodeClocks
 	wake     chan struct{}
 	bases    *baseMaker
 	edits    editQueue
@@ -54,7 +55,27 @@ type Shipper struct {
 // latestManifest is the last that this term has read or written, and when.
 type latestManifest struct {
 	*wire.ShippingManifest
-	at time.Time
+	at    time.Time
+	timed bool // this term has read its clocks
+}
+
+// readClocks returns the nodes', or nil. It takes a manifest's elapsed time, and when that was.
+func (s *Shipper) readClocks(elapsedMs uint64, at time.Time) *wire.NodeClocks {
+	clocks := s.clocks()
+	if clocks != nil {
+		clocks.ElapsedMs = elapsedMs + uint64(time.Since(at).Milliseconds())
+	}
+	return clocks
+}
+
+// reviewed is for those who choose a second to restore. Clocks may have been put back since the manifest was written.
+func (s *Shipper) reviewed(m *latestManifest) *wire.ShippingManifest {
+	clocks := s.readClocks(m.GetElapsedMs(), m.at)
+	if clocks == nil {
+		us := 1000 * uint64(s.date())
+		clocks = &wire.NodeClocks{EarliestUs: us, LatestUs: us, ElapsedMs: m.GetElapsedMs() + uint64(time.Since(m.at).Milliseconds())}
+	}
+	return shipped.Read(m.ShippingManifest, clocks, m.timed).Reviewed(m.ShippingManifest)
 }
 
 // Manifest returns the cluster's latest manifest, or nil if none is known yet. The caller must not change it.
@@ -65,9 +86,9 @@ func (s *Shipper) Manifest() *wire.ShippingManifest {
 	return nil
 }
 
-// NewShipper takes the time between rounds, and a clock in Unix milliseconds.
-func NewShipper(m *Manager, every time.Duration, date func() int64) *Shipper {
-	s := &Shipper{m: m, every: every, date: date, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}}
+// NewShipper takes the time between rounds, a clock in Unix milliseconds, and what returns the nodes' clocks, or nil.
+func NewShipper(m *Manager, every time.Duration, date func() int64, clocks func() *wire.NodeClocks) *Shipper {
+	s := &Shipper{m: m, every: every, date: date, clocks: clocks, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}}
 	if m.Pasts.shipper = s; m.store != nil {
 		s.store = shipped.In(m.store.Archive)
 	}
@@ -228,6 +249,8 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 		partitions[t.ID] = t.Partitions
 	}
 	trouble := s.cover(ctx, r, &wire.ShipRequest{Url: s.m.store.url, Line: line, Round: number, LastRound: last.Round}, partitions)
+	clocks, timed := s.readClocks(last.ElapsedMs, s.checked), s.manifest.Load().timed
+	r.ReadClocks(clocks, timed)
 	next, err := r.Close(ctx, s.store, bases, shipped.BasesFor(uint64(s.every.Milliseconds())))
 	if err != nil {
 		return false, err
@@ -238,7 +261,7 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 	}
 	s.edits.drop(len(edits))
 	s.described, s.checked = described, began
-	s.manifest.Store(&latestManifest{next, began})
+	s.manifest.Store(&latestManifest{next, began, timed || clocks != nil})
 	s.bases.follow(ctx, next)
 	if slices.ContainsFunc(next.Tables, func(t *wire.ShippedTable) bool {
 		return bases[shipped.Find(last, t.Table.Id).GetMaking()] != nil && t.Making == "" && !shipped.Restorable(t)
@@ -339,7 +362,7 @@ func (s *Shipper) open(ctx context.Context, line uint64, own bool, sources []con
 		}
 	}
 	s.described, s.checked, s.owedAfterMs = nil, time.Now(), last.ElapsedMs
-	s.manifest.Store(&latestManifest{last, s.checked})
+	s.manifest.Store(&latestManifest{last, s.checked, false})
 	return nil
 }
 
@@ -442,7 +465,7 @@ func (s *Shipper) HeldUp() (problems []string) {
 	}
 	for _, t := range s.Manifest().GetTables() {
 		if m := shipped.Misdated(t); m != nil { // one table is named, since as a rule many are
-			problems = append(problems, fmt.Sprintf("point-in-time recovery of tables such as %s, until %s: nodes' clocks were once that far ahead, and writes are still dated so. Use backups meanwhile",
+			problems = append(problems, fmt.Sprintf("point-in-time recovery of tables such as %s, until %s: writes are dated that far ahead, since nodes' clocks were fast, or are slow now. Use backups meanwhile",
 				t.Table.Name, time.UnixMicro(int64(m.ToUs)).UTC().Format(time.RFC3339)))
 			break
 		}

@@ -3,7 +3,6 @@ package backups
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,7 +16,6 @@ import (
 	"heatsink/internal/backup/shipped"
 	"heatsink/internal/backup/shipped/shippedtest"
 	"heatsink/internal/control/controller"
-	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -28,12 +26,11 @@ type shippingAgent struct {
 	down  atomic.Bool
 	calls atomic.Int64
 
-	wrongByUs atomic.Int64 // its wall clock
-	clockUs   atomic.Uint64
+	clocks agentClocks
 }
 
 func (a *shippingAgent) Export(_ context.Context, r *wire.ExportRequest, _ ...grpc.CallOption) (*wire.BackupSegment, error) {
-	now := uint64(time.Now().UnixMicro())
+	now := a.clocks.stamp()
 	return &wire.BackupSegment{First: r.First, Last: r.Last, ClockUs: now, LatestUs: now}, nil
 }
 
@@ -42,14 +39,9 @@ func (a *shippingAgent) Ship(ctx context.Context, r *wire.ShipRequest, _ ...grpc
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	date, hold, response := uint64(time.Now().UnixMicro()+a.wrongByUs.Load()), a.store.NewHold(r), new(wire.ShipResponse)
-	now := max(date, a.clockUs.Load())
-	a.clockUs.Store(now)
+	now, hold, response := a.clocks.stamp(), a.store.NewHold(r), new(wire.ShipResponse)
 	for _, order := range r.Orders {
-		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: now}
-		if now > date+1000*latecopy.MaxSkewMs {
-			s.Misdating = &wire.Misdating{FromUs: date, ToUs: now}
-		}
+		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: now, Misdatings: a.clocks.take()}
 		if response.Shipments = append(response.Shipments, s); r.Line == 0 {
 			continue
 		}
@@ -85,7 +77,7 @@ func newShippingCluster(t *testing.T) shippingCluster {
 
 func (c shippingCluster) shipping(every time.Duration, f func(*Shipper)) {
 	c.term(func(m *Manager) {
-		s := NewShipper(m, every, func() int64 { return time.Now().UnixMilli() })
+		s := NewShipper(m, every, func() int64 { return time.Now().UnixMilli() }, c.agent.clocks.read)
 		ctx, depose := context.WithCancel(c.Context())
 		var running sync.WaitGroup
 		running.Go(func() { s.Run(ctx) })
@@ -132,38 +124,6 @@ func TestTheLagStaysWithinARoundAndShowsWhatHoldsItUp(t *testing.T) {
 			})
 		}
 	})
-}
-
-func TestSecondsAreNotRestorableWhileWritesAreDatedAhead(t *testing.T) {
-	for _, wrongBy := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newShippingCluster(t)
-			c.shipping(time.Minute, func(s *Shipper) {
-				pass := func(d time.Duration) (second int64) {
-					time.Sleep(d)
-					return time.Now().Unix()
-				}
-				before := pass(10 * time.Minute)
-				pass(2 * time.Minute)
-				c.agent.wrongByUs.Store(wrongBy.Microseconds())
-				pass(5 * time.Minute)
-				c.agent.wrongByUs.Store(0)
-				soon, hidden := pass(time.Second), pass(time.Hour)
-				misdated := wrongBy > 0
-				if lag, heldUp := s.Lag(), s.HeldUp(); lag.Behind >= time.Hour != misdated || len(heldUp) > 0 != misdated {
-					t.Errorf("after clocks were off by %v: %+v, and it says %q", wrongBy, lag, heldUp)
-				}
-				after := pass(time.Hour + time.Minute)
-				pass(2 * time.Minute)
-				windows := shipped.Windows(s.Manifest().Tables[0])
-				for second, want := range map[int64]bool{before: true, soon: !misdated, hidden: !misdated, after: true} {
-					if slices.ContainsFunc(windows, func(w shipped.Window) bool { return w.Contains(second) }) != want || len(s.HeldUp()) > 0 {
-						t.Errorf("after clocks were off by %v, the windows are %v. Wanted %d: %t", wrongBy, windows, second, want)
-					}
-				}
-			})
-		})
-	}
 }
 
 // The rounds are further apart than control allows, so that days pass quickly.

@@ -68,7 +68,7 @@ func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
 	case cmd.Generation != st.Desc.Generation || s == nil && begins || IsLate(st, cmd):
 		return false
 	case begins:
-		s.Window, s.Marks, s.ShippedUs, s.WholeRound = cmd.Window, nil, st.TimestampUs, 0
+		s.Window, s.Marks, s.Misdatings, s.ShippedUs, s.WholeRound = cmd.Window, nil, nil, st.TimestampUs, 0
 	case !fits(st, cmd):
 		BreakWindow(st) // or its clock could pass the cursor, and the next round would find nothing wrong
 		return true
@@ -78,7 +78,11 @@ func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
 	})
 	s.Marks = append(s.Marks, &wire.ShippingState_Mark{Line: cmd.Line, Round: cmd.Round, ClockUs: st.TimestampUs})
 	own := wire.CursorsIn(cmd.Cursors, st.Desc.Range())
-	if cmd.WholeRound != 0 && len(own) > 0 && own[0].First == st.Desc.First && own[len(own)-1].Last == st.Desc.Last {
+	if len(own) == 0 || own[0].First != st.Desc.First || own[len(own)-1].Last != st.Desc.Last {
+		return true
+	}
+	forgetMisdatings(s, own)
+	if cmd.WholeRound != 0 {
 		s.WholeRound, s.ShippedUs = cmd.WholeRound, math.MaxUint64
 		for _, c := range own {
 			s.ShippedUs = min(s.ShippedUs, c.ThroughUs)
@@ -105,6 +109,9 @@ func joinShipping(left, right *wire.ShippingState) {
 	}
 	left.ShippedUs, left.WholeRound = min(left.ShippedUs, right.GetShippedUs()), max(left.WholeRound, right.GetWholeRound())
 	left.EarlierErasUs = max(left.EarlierErasUs, right.GetEarlierErasUs())
+	for _, m := range right.GetMisdatings() {
+		left.Misdatings = WithMisdating(left.Misdatings, m)
+	}
 }
 
 // heldForShipping returns the time, by the partition's clock, from which volumes must stay, and the first era that must.

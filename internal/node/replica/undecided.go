@@ -44,7 +44,7 @@ func (u *Undecided) add(e *raftpb.Entry) {
 		return
 	}
 	switch kind := decodeCommand(e.Data).Kind.(type) {
-	case nil, *wire.Command_Settle, *wire.Command_Credit, *wire.Command_Feed, *wire.Command_Transactions, *wire.Command_Cut, *wire.Command_Compare, *wire.Command_Tick, *wire.Command_Ship: // nil is a leader's first entry
+	case nil, *wire.Command_Settle, *wire.Command_Credit, *wire.Command_Feed, *wire.Command_Transactions, *wire.Command_Cut, *wire.Command_Compare, *wire.Command_Tick, *wire.Command_Ship, *wire.Command_Misdating: // nil is a leader's first entry
 	case *wire.Command_Pledge:
 		u.pledge = wire.JoinPledges(u.pledge, kind.Pledge.Pledge)
 	case *wire.Command_Write:

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"heatsink/internal/node/partition"
-	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -49,16 +48,6 @@ func dateOf(h *host, desc *wire.Descriptor) uint64 {
 		ms = passed + wildLead.Milliseconds()
 	}
 	return uint64(max(1, min(max(ms, passed), latestDateUs/1000)*1000))
-}
-
-// misdatingOf returns nil unless a partition's clock leads the date by more than machines' clocks may differ while they serve.
-// Clocks that are surely slow say nothing, or they would hide restorable times that have passed.
-func misdatingOf(h *host, desc *wire.Descriptor, clockUs uint64) *wire.Misdating {
-	ms := h.latestWallClock(desc)
-	if ms < h.passedDate(desc) || ms >= int64(clockUs/1000)-latecopy.MaxSkewMs {
-		return nil
-	}
-	return &wire.Misdating{FromUs: uint64(max(ms, 0)) * 1000, ToUs: clockUs}
 }
 
 // stepTimestamp returns what a step's router is to pass on to the next.

@@ -30,6 +30,7 @@ func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partit
 		return
 	}
 	must(s.host.Level().Raise(level.PointInTime))
+	g.misdatings.review(g)
 	cmd := order.Command.CloneVT()
 	cmd.Generation = g.applied().Generation
 	logCommand(g, &wire.Command{Kind: &wire.Command_Ship{Ship: cmd}}, func(err error) {
@@ -42,7 +43,7 @@ func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partit
 			lockedUs = min(lockedUs, lock.TimestampUs)
 		}
 		cargo := partition.NewCargo(g.replica.State(), order, lockedUs)
-		cargo.Misdating = misdatingOf(s.host, g.applied(), g.replica.State().TimestampUs)
+		cargo.Misdatings = g.misdatings.all(g)
 		if !cargo.HasRows() {
 			done(cargo, nil)
 			return

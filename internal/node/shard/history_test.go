@@ -187,20 +187,57 @@ func TestRecordsHaveTheRightDateAfterEveryMachineHasBeenOffForAWeek(t *testing.T
 	}
 }
 
-func TestAPartitionTellsWhenItsClockLeadsTheDate(t *testing.T) {
+func TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
-	st.keepHistory(time.Hour, 0)
-	a, now := st.actors["a"], st.now.Milliseconds()
-	for _, c := range []struct {
-		wall int64
-		lead time.Duration
-		told bool
-	}{{now, time.Hour, true}, {now, time.Minute, false}, {1, time.Hour, false}} { // the last is surely slow
-		a.clocks = map[string]int64{"a": c.wall, "b": c.wall, "c": c.wall}
-		m := misdatingOf(a.shard.host, st.holder("a", 0).applied(), uint64(1000*now+c.lead.Microseconds()))
-		if m != nil != c.told {
-			t.Errorf("with %+v it tells %v", c, m)
+	settings := st.holder(st.leader(0), 0).replica.State().Settings.CloneVT()
+	settings.Version, settings.History = settings.Version+1, &wire.HistorySettings{Era: 1, Shipped: true}
+	st.admin(0, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	pass := func(seconds int, wrongBy time.Duration) {
+		for range seconds {
+			for _, name := range st.names {
+				a := st.actors[name]
+				ms := (st.now + wrongBy).Milliseconds()
+				a.clocks = map[string]int64{"a": ms, "b": ms, "c": ms}
+				a.shard.Report(st.now, new(wire.NodeReport))
+				a.flush()
+			}
+			st.run(time.Second)
 		}
+	}
+	var cursors []*wire.ShippingCursor
+	ship := func(round uint64) (answer *wire.Shipment) {
+		leader := st.holder(st.leader(0), 0)
+		order := &wire.ShipOrder{Table: leader.name.Table, Last: math.MaxUint64, Command: &wire.ShipCommand{Line: 1, Lines: []uint64{1}, Window: 1, Round: round, Cursors: cursors}}
+		leader.s.Ship(st.now, order, func(c *partition.Cargo, err error) {
+			if err != nil || c.Broken {
+				t.Fatal(c, err)
+			}
+			c.Close()
+			answer = c.Shipment
+		})
+		st.actors[st.leader(0)].flush()
+		st.run(time.Second)
+		return answer
+	}
+	pass(1, 0)
+	cursors = ship(1).Cursors
+	pass(1, 20*time.Second)
+	st.write(1)
+	putRightUs, aheadUs := uint64(st.now.Microseconds()), st.holder("a", 0).replica.State().TimestampUs
+	pass(40, 0) // the lead passes with nothing written
+	if logged := st.holder("b", 0).replica.State().History.Shipping.Misdatings; len(logged) != 1 {
+		t.Errorf("a follower has %v", logged)
+	}
+	for round := uint64(2); round <= 3; round++ { // the first of these never reaches a manifest
+		answer := ship(round)
+		if m := answer.Misdatings; len(m) != 1 || m[0].FromUs > putRightUs || m[0].ToUs != aheadUs || m[0].LeadUs < 15e6 {
+			t.Errorf("timestamps led from %d to %d, and round %d is told %v", putRightUs, aheadUs, round, m)
+		} else if round == 3 {
+			cursors = answer.Cursors
+		}
+	}
+	if m := ship(4).Misdatings; len(m) > 0 {
+		t.Errorf("it still tells of %v", m)
 	}
 }
 

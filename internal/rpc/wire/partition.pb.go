@@ -1806,6 +1806,7 @@ type Command struct {
 	//	*Command_Merge
 	//	*Command_Load
 	//	*Command_Ship
+	//	*Command_Misdating
 	//	*Command_Feed
 	//	*Command_Entries
 	//	*Command_Denials
@@ -1982,6 +1983,15 @@ func (x *Command) GetShip() *ShipCommand {
 	return nil
 }
 
+func (x *Command) GetMisdating() *Misdating {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Misdating); ok {
+			return x.Misdating
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFeed() *FeedCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Feed); ok {
@@ -2093,6 +2103,10 @@ type Command_Ship struct {
 	Ship *ShipCommand `protobuf:"bytes,71,opt,name=ship,proto3,oneof"`
 }
 
+type Command_Misdating struct {
+	Misdating *Misdating `protobuf:"bytes,72,opt,name=misdating,proto3,oneof"`
+}
+
 type Command_Feed struct {
 	Feed *FeedCommand `protobuf:"bytes,240,opt,name=feed,proto3,oneof"`
 }
@@ -2142,6 +2156,8 @@ func (*Command_Merge) isCommand_Kind() {}
 func (*Command_Load) isCommand_Kind() {}
 
 func (*Command_Ship) isCommand_Kind() {}
+
+func (*Command_Misdating) isCommand_Kind() {}
 
 func (*Command_Feed) isCommand_Kind() {}
 
@@ -3638,7 +3654,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xff\a\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xb7\b\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
@@ -3654,7 +3670,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x06pledge\x18\x1e \x01(\v2\x1a.heatsink.v1.PledgeCommandH\x00R\x06pledge\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04load\x12.\n" +
-	"\x04ship\x18G \x01(\v2\x18.heatsink.v1.ShipCommandH\x00R\x04ship\x12/\n" +
+	"\x04ship\x18G \x01(\v2\x18.heatsink.v1.ShipCommandH\x00R\x04ship\x126\n" +
+	"\tmisdating\x18H \x01(\v2\x16.heatsink.v1.MisdatingH\x00R\tmisdating\x12/\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.heatsink.v1.FeedCommandH\x00R\x04feed\x128\n" +
 	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentries\x128\n" +
 	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenials\x12F\n" +
@@ -3833,16 +3850,17 @@ var file_partition_proto_goTypes = []any{
 	(*Cut)(nil),                  // 45: heatsink.v1.Cut
 	(*Comparison)(nil),           // 46: heatsink.v1.Comparison
 	(*ShipCommand)(nil),          // 47: heatsink.v1.ShipCommand
-	(*FeedCommand)(nil),          // 48: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),       // 49: heatsink.v1.EntriesCommand
-	(*TransactionCommand)(nil),   // 50: heatsink.v1.TransactionCommand
-	(*CompareCommand)(nil),       // 51: heatsink.v1.CompareCommand
-	(*Lock)(nil),                 // 52: heatsink.v1.Lock
-	(*Commitment)(nil),           // 53: heatsink.v1.Commitment
-	(*Undo)(nil),                 // 54: heatsink.v1.Undo
-	(*EntryChange)(nil),          // 55: heatsink.v1.EntryChange
-	(*TrimStep)(nil),             // 56: heatsink.v1.TrimStep
-	(*Dispute)(nil),              // 57: heatsink.v1.Dispute
+	(*Misdating)(nil),            // 48: heatsink.v1.Misdating
+	(*FeedCommand)(nil),          // 49: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),       // 50: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil),   // 51: heatsink.v1.TransactionCommand
+	(*CompareCommand)(nil),       // 52: heatsink.v1.CompareCommand
+	(*Lock)(nil),                 // 53: heatsink.v1.Lock
+	(*Commitment)(nil),           // 54: heatsink.v1.Commitment
+	(*Undo)(nil),                 // 55: heatsink.v1.Undo
+	(*EntryChange)(nil),          // 56: heatsink.v1.EntryChange
+	(*TrimStep)(nil),             // 57: heatsink.v1.TrimStep
+	(*Dispute)(nil),              // 58: heatsink.v1.Dispute
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -3884,43 +3902,44 @@ var file_partition_proto_depIdxs = []int32{
 	26, // 36: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
 	27, // 37: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
 	47, // 38: heatsink.v1.Command.ship:type_name -> heatsink.v1.ShipCommand
-	48, // 39: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	49, // 40: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	16, // 41: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
-	50, // 42: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
-	45, // 43: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
-	51, // 44: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
-	24, // 45: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
-	23, // 46: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	22, // 47: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	52, // 48: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
-	53, // 49: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
-	54, // 50: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
-	55, // 51: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	55, // 52: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	38, // 53: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
-	2,  // 54: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 55: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 56: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 57: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 58: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	31, // 59: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	32, // 60: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	56, // 61: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
-	55, // 62: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	55, // 63: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	54, // 64: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
-	30, // 65: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	42, // 66: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	30, // 67: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	18, // 68: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	23, // 69: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
-	57, // 70: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	48, // 39: heatsink.v1.Command.misdating:type_name -> heatsink.v1.Misdating
+	49, // 40: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	50, // 41: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	16, // 42: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	51, // 43: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	45, // 44: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
+	52, // 45: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
+	24, // 46: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
+	23, // 47: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	22, // 48: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	53, // 49: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	54, // 50: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	55, // 51: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
+	56, // 52: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	56, // 53: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	38, // 54: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
+	2,  // 55: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 56: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 57: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 58: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 59: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	31, // 60: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	32, // 61: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	57, // 62: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
+	56, // 63: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	56, // 64: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	55, // 65: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
+	30, // 66: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	42, // 67: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	30, // 68: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	18, // 69: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	23, // 70: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
+	58, // 71: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3946,6 +3965,7 @@ func file_partition_proto_init() {
 		(*Command_Merge)(nil),
 		(*Command_Load)(nil),
 		(*Command_Ship)(nil),
+		(*Command_Misdating)(nil),
 		(*Command_Feed)(nil),
 		(*Command_Entries)(nil),
 		(*Command_Denials)(nil),

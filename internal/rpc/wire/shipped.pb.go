@@ -69,7 +69,7 @@ func (x ShippedTable_Ending) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShippedTable_Ending.Descriptor instead.
 func (ShippedTable_Ending) EnumDescriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{2, 0}
+	return file_shipped_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // A ShippingManifest is all that one cluster has shipped, as a round left it.
@@ -84,6 +84,7 @@ type ShippingManifest struct {
 	Ancestors     []*Ancestor       `protobuf:"bytes,6,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                                                       // whose files it may use, oldest first
 	Discarded     []string          `protobuf:"bytes,7,rep,name=discarded,proto3" json:"discarded,omitempty"`                                                                       // the bases that it no longer needs, and that have yet to be deleted
 	Pruned        map[uint32]uint64 `protobuf:"bytes,8,rep,name=pruned,proto3" json:"pruned,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each shelf of this line: the first round whose files may still be there
+	Clocks        *NodeClocks       `protobuf:"bytes,9,opt,name=clocks,proto3" json:"clocks,omitempty"`                                                                             // as they were last known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +175,90 @@ func (x *ShippingManifest) GetPruned() map[uint32]uint64 {
 	return nil
 }
 
+func (x *ShippingManifest) GetClocks() *NodeClocks {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+// NodeClocks are what the nodes' wall clocks showed at one moment. See clock.Poll.Span.
+type NodeClocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EarliestUs    uint64                 `protobuf:"varint,1,opt,name=earliest_us,json=earliestUs,proto3" json:"earliest_us,omitempty"`
+	LatestUs      uint64                 `protobuf:"varint,2,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
+	ElapsedMs     uint64                 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // the manifest's, at that moment
+	AgreedMs      int64                  `protobuf:"varint,4,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`    // see clock.Tally.Agreed. It times the stretches in which no control process was elected
+	UntimedMs     uint64                 `protobuf:"varint,5,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"` // the sum of those, which elapsed_ms lacks
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeClocks) Reset() {
+	*x = NodeClocks{}
+	mi := &file_shipped_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeClocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeClocks) ProtoMessage() {}
+
+func (x *NodeClocks) ProtoReflect() protoreflect.Message {
+	mi := &file_shipped_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeClocks.ProtoReflect.Descriptor instead.
+func (*NodeClocks) Descriptor() ([]byte, []int) {
+	return file_shipped_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeClocks) GetEarliestUs() uint64 {
+	if x != nil {
+		return x.EarliestUs
+	}
+	return 0
+}
+
+func (x *NodeClocks) GetLatestUs() uint64 {
+	if x != nil {
+		return x.LatestUs
+	}
+	return 0
+}
+
+func (x *NodeClocks) GetElapsedMs() uint64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *NodeClocks) GetAgreedMs() int64 {
+	if x != nil {
+		return x.AgreedMs
+	}
+	return 0
+}
+
+func (x *NodeClocks) GetUntimedMs() uint64 {
+	if x != nil {
+		return x.UntimedMs
+	}
+	return 0
+}
+
 // An Ancestor is the manifest from which a line went on.
 type Ancestor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -187,7 +272,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_shipped_proto_msgTypes[1]
+	mi := &file_shipped_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +284,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[1]
+	mi := &file_shipped_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +297,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{1}
+	return file_shipped_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Ancestor) GetLine() uint64 {
@@ -262,7 +347,7 @@ type ShippedTable struct {
 
 func (x *ShippedTable) Reset() {
 	*x = ShippedTable{}
-	mi := &file_shipped_proto_msgTypes[2]
+	mi := &file_shipped_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +359,7 @@ func (x *ShippedTable) String() string {
 func (*ShippedTable) ProtoMessage() {}
 
 func (x *ShippedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[2]
+	mi := &file_shipped_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +372,7 @@ func (x *ShippedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippedTable.ProtoReflect.Descriptor instead.
 func (*ShippedTable) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{2}
+	return file_shipped_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShippedTable) GetTable() *Table {
@@ -356,16 +441,18 @@ func (x *ShippedTable) GetBehind() bool {
 // A RecoveryWindow is a stretch of a table's history without a gap. Its times are commit times, in microseconds since 1970.
 type RecoveryWindow struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	FromUs     uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`         // its oldest base's; zero until it has one
-	ToUs       uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`               // all changes that were committed up to this have been shipped. It may be less than from_us
-	Last       *StoredPart            `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                            // its latest ShippedLink
-	LastBase   *StoredPart            `protobuf:"bytes,4,opt,name=last_base,json=lastBase,proto3" json:"last_base,omitempty"`    // the latest that has a base
-	Bases      uint32                 `protobuf:"varint,5,opt,name=bases,proto3" json:"bases,omitempty"`                         // how many of those are kept, counting back from that
-	Links      uint64                 `protobuf:"varint,10,opt,name=links,proto3" json:"links,omitempty"`                        // how many it has had
-	Milestone  *StoredPart            `protobuf:"bytes,11,opt,name=milestone,proto3" json:"milestone,omitempty"`                 // the latest whose number is a multiple of 64
-	Began      uint64                 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`                        // the round
-	Misdatings []*Misdating           `protobuf:"bytes,780,rep,name=misdatings,proto3" json:"misdatings,omitempty"`              // in order, and apart
-	LeapedUs   uint64                 `protobuf:"varint,781,opt,name=leaped_us,json=leapedUs,proto3" json:"leaped_us,omitempty"` // how much its partitions' clocks have gained, in large steps, on the time that has been measured
+	FromUs     uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`            // its oldest base's; zero until it has one
+	ToUs       uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`                  // all changes that were committed up to this have been shipped. It may be less than from_us
+	Last       *StoredPart            `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                               // its latest ShippedLink
+	LastBase   *StoredPart            `protobuf:"bytes,4,opt,name=last_base,json=lastBase,proto3" json:"last_base,omitempty"`       // the latest that has a base
+	Bases      uint32                 `protobuf:"varint,5,opt,name=bases,proto3" json:"bases,omitempty"`                            // how many of those are kept, counting back from that
+	Links      uint64                 `protobuf:"varint,10,opt,name=links,proto3" json:"links,omitempty"`                           // how many it has had
+	Milestone  *StoredPart            `protobuf:"bytes,11,opt,name=milestone,proto3" json:"milestone,omitempty"`                    // the latest whose number is a multiple of 64
+	Began      uint64                 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`                           // the round
+	Misdatings []*Misdating           `protobuf:"bytes,780,rep,name=misdatings,proto3" json:"misdatings,omitempty"`                 // in order, and apart
+	Ahead      *Misdating             `protobuf:"bytes,782,opt,name=ahead,proto3" json:"ahead,omitempty"`                           // while its timestamps lead every clock: from those clocks to its latest_us
+	LatestUs   uint64                 `protobuf:"varint,783,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`    // the latest timestamp that any of its partitions has told of
+	UntimedMs  uint64                 `protobuf:"varint,784,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"` // that of the NodeClocks, when to_us last rose
 	// For pruning:
 	Oldest        *BaseMark `protobuf:"bytes,6,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Second        *BaseMark `protobuf:"bytes,7,opt,name=second,proto3" json:"second,omitempty"` // absent if it keeps only one
@@ -377,7 +464,7 @@ type RecoveryWindow struct {
 
 func (x *RecoveryWindow) Reset() {
 	*x = RecoveryWindow{}
-	mi := &file_shipped_proto_msgTypes[3]
+	mi := &file_shipped_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +476,7 @@ func (x *RecoveryWindow) String() string {
 func (*RecoveryWindow) ProtoMessage() {}
 
 func (x *RecoveryWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[3]
+	mi := &file_shipped_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +489,7 @@ func (x *RecoveryWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWindow.ProtoReflect.Descriptor instead.
 func (*RecoveryWindow) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{3}
+	return file_shipped_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveryWindow) GetFromUs() uint64 {
@@ -468,9 +555,23 @@ func (x *RecoveryWindow) GetMisdatings() []*Misdating {
 	return nil
 }
 
-func (x *RecoveryWindow) GetLeapedUs() uint64 {
+func (x *RecoveryWindow) GetAhead() *Misdating {
 	if x != nil {
-		return x.LeapedUs
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *RecoveryWindow) GetLatestUs() uint64 {
+	if x != nil {
+		return x.LatestUs
+	}
+	return 0
+}
+
+func (x *RecoveryWindow) GetUntimedMs() uint64 {
+	if x != nil {
+		return x.UntimedMs
 	}
 	return 0
 }
@@ -517,7 +618,7 @@ type BaseMark struct {
 
 func (x *BaseMark) Reset() {
 	*x = BaseMark{}
-	mi := &file_shipped_proto_msgTypes[4]
+	mi := &file_shipped_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +630,7 @@ func (x *BaseMark) String() string {
 func (*BaseMark) ProtoMessage() {}
 
 func (x *BaseMark) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[4]
+	mi := &file_shipped_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +643,7 @@ func (x *BaseMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseMark.ProtoReflect.Descriptor instead.
 func (*BaseMark) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{4}
+	return file_shipped_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BaseMark) GetId() string {
@@ -596,7 +697,7 @@ type ShippedLink struct {
 
 func (x *ShippedLink) Reset() {
 	*x = ShippedLink{}
-	mi := &file_shipped_proto_msgTypes[5]
+	mi := &file_shipped_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +709,7 @@ func (x *ShippedLink) String() string {
 func (*ShippedLink) ProtoMessage() {}
 
 func (x *ShippedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[5]
+	mi := &file_shipped_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +722,7 @@ func (x *ShippedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippedLink.ProtoReflect.Descriptor instead.
 func (*ShippedLink) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{5}
+	return file_shipped_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShippedLink) GetPrevious() *StoredPart {
@@ -685,7 +786,7 @@ type ShippedBase struct {
 
 func (x *ShippedBase) Reset() {
 	*x = ShippedBase{}
-	mi := &file_shipped_proto_msgTypes[6]
+	mi := &file_shipped_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +798,7 @@ func (x *ShippedBase) String() string {
 func (*ShippedBase) ProtoMessage() {}
 
 func (x *ShippedBase) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[6]
+	mi := &file_shipped_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +811,7 @@ func (x *ShippedBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippedBase.ProtoReflect.Descriptor instead.
 func (*ShippedBase) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{6}
+	return file_shipped_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShippedBase) GetBackup() *Backup {
@@ -745,7 +846,7 @@ type ShippedStretch struct {
 
 func (x *ShippedStretch) Reset() {
 	*x = ShippedStretch{}
-	mi := &file_shipped_proto_msgTypes[7]
+	mi := &file_shipped_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +858,7 @@ func (x *ShippedStretch) String() string {
 func (*ShippedStretch) ProtoMessage() {}
 
 func (x *ShippedStretch) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[7]
+	mi := &file_shipped_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +871,7 @@ func (x *ShippedStretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippedStretch.ProtoReflect.Descriptor instead.
 func (*ShippedStretch) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{7}
+	return file_shipped_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShippedStretch) GetLast() *StoredPart {
@@ -798,7 +899,7 @@ type ShippedRows struct {
 
 func (x *ShippedRows) Reset() {
 	*x = ShippedRows{}
-	mi := &file_shipped_proto_msgTypes[8]
+	mi := &file_shipped_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +911,7 @@ func (x *ShippedRows) String() string {
 func (*ShippedRows) ProtoMessage() {}
 
 func (x *ShippedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_shipped_proto_msgTypes[8]
+	mi := &file_shipped_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +924,7 @@ func (x *ShippedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShippedRows.ProtoReflect.Descriptor instead.
 func (*ShippedRows) Descriptor() ([]byte, []int) {
-	return file_shipped_proto_rawDescGZIP(), []int{8}
+	return file_shipped_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShippedRows) GetRows() []*HistoryRow {
@@ -837,7 +938,7 @@ var File_shipped_proto protoreflect.FileDescriptor
 
 const file_shipped_proto_rawDesc = "" +
 	"\n" +
-	"\rshipped.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\rhistory.proto\x1a\x0eshipping.proto\"\xfe\x02\n" +
+	"\rshipped.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\rhistory.proto\x1a\x0eshipping.proto\"\xaf\x03\n" +
 	"\x10ShippingManifest\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -848,10 +949,21 @@ const file_shipped_proto_rawDesc = "" +
 	"\x06tables\x18\x05 \x03(\v2\x19.heatsink.v1.ShippedTableR\x06tables\x123\n" +
 	"\tancestors\x18\x06 \x03(\v2\x15.heatsink.v1.AncestorR\tancestors\x12\x1c\n" +
 	"\tdiscarded\x18\a \x03(\tR\tdiscarded\x12A\n" +
-	"\x06pruned\x18\b \x03(\v2).heatsink.v1.ShippingManifest.PrunedEntryR\x06pruned\x1a9\n" +
+	"\x06pruned\x18\b \x03(\v2).heatsink.v1.ShippingManifest.PrunedEntryR\x06pruned\x12/\n" +
+	"\x06clocks\x18\t \x01(\v2\x17.heatsink.v1.NodeClocksR\x06clocks\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc9\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
+	"\n" +
+	"NodeClocks\x12\x1f\n" +
+	"\vearliest_us\x18\x01 \x01(\x04R\n" +
+	"earliestUs\x12\x1b\n" +
+	"\tlatest_us\x18\x02 \x01(\x04R\blatestUs\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\x12\x1b\n" +
+	"\tagreed_ms\x18\x04 \x01(\x03R\bagreedMs\x12\x1d\n" +
+	"\n" +
+	"untimed_ms\x18\x05 \x01(\x04R\tuntimedMs\"\xc9\x01\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -876,7 +988,7 @@ const file_shipped_proto_rawDesc = "" +
 	"\tNOT_ENDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"TURNED_OFF\x10\x01\x12\v\n" +
-	"\aDELETED\x10\x02\"\x9d\x04\n" +
+	"\aDELETED\x10\x02\"\xec\x04\n" +
 	"\x0eRecoveryWindow\x12\x17\n" +
 	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
 	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\x12+\n" +
@@ -889,8 +1001,11 @@ const file_shipped_proto_rawDesc = "" +
 	"\x05began\x18\f \x01(\x04R\x05began\x127\n" +
 	"\n" +
 	"misdatings\x18\x8c\x06 \x03(\v2\x16.heatsink.v1.MisdatingR\n" +
-	"misdatings\x12\x1c\n" +
-	"\tleaped_us\x18\x8d\x06 \x01(\x04R\bleapedUs\x12-\n" +
+	"misdatings\x12-\n" +
+	"\x05ahead\x18\x8e\x06 \x01(\v2\x16.heatsink.v1.MisdatingR\x05ahead\x12\x1c\n" +
+	"\tlatest_us\x18\x8f\x06 \x01(\x04R\blatestUs\x12\x1e\n" +
+	"\n" +
+	"untimed_ms\x18\x90\x06 \x01(\x04R\tuntimedMs\x12-\n" +
 	"\x06oldest\x18\x06 \x01(\v2\x15.heatsink.v1.BaseMarkR\x06oldest\x12-\n" +
 	"\x06second\x18\a \x01(\v2\x15.heatsink.v1.BaseMarkR\x06second\x12-\n" +
 	"\x06newest\x18\b \x01(\v2\x15.heatsink.v1.BaseMarkR\x06newest\x12\x1d\n" +
@@ -935,58 +1050,61 @@ func file_shipped_proto_rawDescGZIP() []byte {
 }
 
 var file_shipped_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shipped_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_shipped_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_shipped_proto_goTypes = []any{
 	(ShippedTable_Ending)(0), // 0: heatsink.v1.ShippedTable.Ending
 	(*ShippingManifest)(nil), // 1: heatsink.v1.ShippingManifest
-	(*Ancestor)(nil),         // 2: heatsink.v1.Ancestor
-	(*ShippedTable)(nil),     // 3: heatsink.v1.ShippedTable
-	(*RecoveryWindow)(nil),   // 4: heatsink.v1.RecoveryWindow
-	(*BaseMark)(nil),         // 5: heatsink.v1.BaseMark
-	(*ShippedLink)(nil),      // 6: heatsink.v1.ShippedLink
-	(*ShippedBase)(nil),      // 7: heatsink.v1.ShippedBase
-	(*ShippedStretch)(nil),   // 8: heatsink.v1.ShippedStretch
-	(*ShippedRows)(nil),      // 9: heatsink.v1.ShippedRows
-	nil,                      // 10: heatsink.v1.ShippingManifest.PrunedEntry
-	nil,                      // 11: heatsink.v1.Ancestor.PrunedEntry
-	(*Table)(nil),            // 12: heatsink.v1.Table
-	(*ShippingCursor)(nil),   // 13: heatsink.v1.ShippingCursor
-	(*StoredPart)(nil),       // 14: heatsink.v1.StoredPart
-	(*Misdating)(nil),        // 15: heatsink.v1.Misdating
-	(*ShippedSection)(nil),   // 16: heatsink.v1.ShippedSection
-	(*Backup)(nil),           // 17: heatsink.v1.Backup
-	(*HistoryRow)(nil),       // 18: heatsink.v1.HistoryRow
+	(*NodeClocks)(nil),       // 2: heatsink.v1.NodeClocks
+	(*Ancestor)(nil),         // 3: heatsink.v1.Ancestor
+	(*ShippedTable)(nil),     // 4: heatsink.v1.ShippedTable
+	(*RecoveryWindow)(nil),   // 5: heatsink.v1.RecoveryWindow
+	(*BaseMark)(nil),         // 6: heatsink.v1.BaseMark
+	(*ShippedLink)(nil),      // 7: heatsink.v1.ShippedLink
+	(*ShippedBase)(nil),      // 8: heatsink.v1.ShippedBase
+	(*ShippedStretch)(nil),   // 9: heatsink.v1.ShippedStretch
+	(*ShippedRows)(nil),      // 10: heatsink.v1.ShippedRows
+	nil,                      // 11: heatsink.v1.ShippingManifest.PrunedEntry
+	nil,                      // 12: heatsink.v1.Ancestor.PrunedEntry
+	(*Table)(nil),            // 13: heatsink.v1.Table
+	(*ShippingCursor)(nil),   // 14: heatsink.v1.ShippingCursor
+	(*StoredPart)(nil),       // 15: heatsink.v1.StoredPart
+	(*Misdating)(nil),        // 16: heatsink.v1.Misdating
+	(*ShippedSection)(nil),   // 17: heatsink.v1.ShippedSection
+	(*Backup)(nil),           // 18: heatsink.v1.Backup
+	(*HistoryRow)(nil),       // 19: heatsink.v1.HistoryRow
 }
 var file_shipped_proto_depIdxs = []int32{
-	3,  // 0: heatsink.v1.ShippingManifest.tables:type_name -> heatsink.v1.ShippedTable
-	2,  // 1: heatsink.v1.ShippingManifest.ancestors:type_name -> heatsink.v1.Ancestor
-	10, // 2: heatsink.v1.ShippingManifest.pruned:type_name -> heatsink.v1.ShippingManifest.PrunedEntry
-	11, // 3: heatsink.v1.Ancestor.pruned:type_name -> heatsink.v1.Ancestor.PrunedEntry
-	12, // 4: heatsink.v1.ShippedTable.table:type_name -> heatsink.v1.Table
-	4,  // 5: heatsink.v1.ShippedTable.windows:type_name -> heatsink.v1.RecoveryWindow
-	0,  // 6: heatsink.v1.ShippedTable.ending:type_name -> heatsink.v1.ShippedTable.Ending
-	13, // 7: heatsink.v1.ShippedTable.cursors:type_name -> heatsink.v1.ShippingCursor
-	14, // 8: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
-	14, // 9: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
-	14, // 10: heatsink.v1.RecoveryWindow.milestone:type_name -> heatsink.v1.StoredPart
-	15, // 11: heatsink.v1.RecoveryWindow.misdatings:type_name -> heatsink.v1.Misdating
-	5,  // 12: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
-	5,  // 13: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
-	5,  // 14: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
-	14, // 15: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
-	14, // 16: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
-	16, // 17: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
-	7,  // 18: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
-	14, // 19: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
-	17, // 20: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
-	5,  // 21: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
-	14, // 22: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
-	18, // 23: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	4,  // 0: heatsink.v1.ShippingManifest.tables:type_name -> heatsink.v1.ShippedTable
+	3,  // 1: heatsink.v1.ShippingManifest.ancestors:type_name -> heatsink.v1.Ancestor
+	11, // 2: heatsink.v1.ShippingManifest.pruned:type_name -> heatsink.v1.ShippingManifest.PrunedEntry
+	2,  // 3: heatsink.v1.ShippingManifest.clocks:type_name -> heatsink.v1.NodeClocks
+	12, // 4: heatsink.v1.Ancestor.pruned:type_name -> heatsink.v1.Ancestor.PrunedEntry
+	13, // 5: heatsink.v1.ShippedTable.table:type_name -> heatsink.v1.Table
+	5,  // 6: heatsink.v1.ShippedTable.windows:type_name -> heatsink.v1.RecoveryWindow
+	0,  // 7: heatsink.v1.ShippedTable.ending:type_name -> heatsink.v1.ShippedTable.Ending
+	14, // 8: heatsink.v1.ShippedTable.cursors:type_name -> heatsink.v1.ShippingCursor
+	15, // 9: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
+	15, // 10: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
+	15, // 11: heatsink.v1.RecoveryWindow.milestone:type_name -> heatsink.v1.StoredPart
+	16, // 12: heatsink.v1.RecoveryWindow.misdatings:type_name -> heatsink.v1.Misdating
+	16, // 13: heatsink.v1.RecoveryWindow.ahead:type_name -> heatsink.v1.Misdating
+	6,  // 14: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
+	6,  // 15: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
+	6,  // 16: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
+	15, // 17: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
+	15, // 18: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
+	17, // 19: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
+	8,  // 20: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
+	15, // 21: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
+	18, // 22: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
+	6,  // 23: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
+	15, // 24: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
+	19, // 25: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_shipped_proto_init() }
@@ -1003,7 +1121,7 @@ func file_shipped_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shipped_proto_rawDesc), len(file_shipped_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

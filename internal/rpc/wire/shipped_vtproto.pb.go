@@ -29,6 +29,7 @@ func (m *ShippingManifest) CloneVT() *ShippingManifest {
 	r.Round = m.Round
 	r.WrittenMs = m.WrittenMs
 	r.ElapsedMs = m.ElapsedMs
+	r.Clocks = m.Clocks.CloneVT()
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*ShippedTable, len(rhs))
 		for k, v := range rhs {
@@ -63,6 +64,27 @@ func (m *ShippingManifest) CloneVT() *ShippingManifest {
 }
 
 func (m *ShippingManifest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *NodeClocks) CloneVT() *NodeClocks {
+	if m == nil {
+		return (*NodeClocks)(nil)
+	}
+	r := new(NodeClocks)
+	r.EarliestUs = m.EarliestUs
+	r.LatestUs = m.LatestUs
+	r.ElapsedMs = m.ElapsedMs
+	r.AgreedMs = m.AgreedMs
+	r.UntimedMs = m.UntimedMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NodeClocks) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -142,7 +164,9 @@ func (m *RecoveryWindow) CloneVT() *RecoveryWindow {
 	r.Links = m.Links
 	r.Milestone = m.Milestone.CloneVT()
 	r.Began = m.Began
-	r.LeapedUs = m.LeapedUs
+	r.Ahead = m.Ahead.CloneVT()
+	r.LatestUs = m.LatestUs
+	r.UntimedMs = m.UntimedMs
 	r.Oldest = m.Oldest.CloneVT()
 	r.Second = m.Second.CloneVT()
 	r.Newest = m.Newest.CloneVT()
@@ -348,11 +372,45 @@ func (this *ShippingManifest) EqualVT(that *ShippingManifest) bool {
 			return false
 		}
 	}
+	if !this.Clocks.EqualVT(that.Clocks) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ShippingManifest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ShippingManifest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NodeClocks) EqualVT(that *NodeClocks) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.EarliestUs != that.EarliestUs {
+		return false
+	}
+	if this.LatestUs != that.LatestUs {
+		return false
+	}
+	if this.ElapsedMs != that.ElapsedMs {
+		return false
+	}
+	if this.AgreedMs != that.AgreedMs {
+		return false
+	}
+	if this.UntimedMs != that.UntimedMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NodeClocks) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NodeClocks)
 	if !ok {
 		return false
 	}
@@ -525,7 +583,13 @@ func (this *RecoveryWindow) EqualVT(that *RecoveryWindow) bool {
 			}
 		}
 	}
-	if this.LeapedUs != that.LeapedUs {
+	if !this.Ahead.EqualVT(that.Ahead) {
+		return false
+	}
+	if this.LatestUs != that.LatestUs {
+		return false
+	}
+	if this.UntimedMs != that.UntimedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -730,6 +794,16 @@ func (m *ShippingManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Clocks != nil {
+		size, err := m.Clocks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.Pruned) > 0 {
 		for k := range m.Pruned {
 			v := m.Pruned[k]
@@ -798,6 +872,64 @@ func (m *ShippingManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Line))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *NodeClocks) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *NodeClocks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NodeClocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntimedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AgreedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LatestUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.EarliestUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestUs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1000,12 +1132,31 @@ func (m *RecoveryWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LeapedUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeapedUs))
+	if m.UntimedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedMs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LatestUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUs))
 		i--
 		dAtA[i] = 0x30
 		i--
-		dAtA[i] = 0xe8
+		dAtA[i] = 0xf8
+	}
+	if m.Ahead != nil {
+		size, err := m.Ahead.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.Misdatings) > 0 {
 		for iNdEx := len(m.Misdatings) - 1; iNdEx >= 0; iNdEx-- {
@@ -1464,6 +1615,35 @@ func (m *ShippingManifest) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.Clocks != nil {
+		l = m.Clocks.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *NodeClocks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EarliestUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestUs))
+	}
+	if m.LatestUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestUs))
+	}
+	if m.ElapsedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
+	}
+	if m.AgreedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgreedMs))
+	}
+	if m.UntimedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntimedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1594,8 +1774,15 @@ func (m *RecoveryWindow) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.LeapedUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeapedUs))
+	if m.Ahead != nil {
+		l = m.Ahead.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LatestUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestUs))
+	}
+	if m.UntimedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntimedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2014,6 +2201,188 @@ func (m *ShippingManifest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Pruned[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Clocks == nil {
+				m.Clocks = &NodeClocks{}
+			}
+			if err := m.Clocks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *NodeClocks) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: NodeClocks: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: NodeClocks: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestUs", wireType)
+			}
+			m.EarliestUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestUs", wireType)
+			}
+			m.LatestUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedMs", wireType)
+			}
+			m.AgreedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntimedMs", wireType)
+			}
+			m.UntimedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntimedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2910,11 +3279,11 @@ func (m *RecoveryWindow) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 781:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeapedUs", wireType)
+		case 782:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
 			}
-			m.LeapedUs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2924,7 +3293,62 @@ func (m *RecoveryWindow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeapedUs |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Ahead == nil {
+				m.Ahead = &Misdating{}
+			}
+			if err := m.Ahead.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 783:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestUs", wireType)
+			}
+			m.LatestUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 784:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntimedMs", wireType)
+			}
+			m.UntimedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntimedMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

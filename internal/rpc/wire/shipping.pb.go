@@ -524,6 +524,7 @@ type ShippingState struct {
 	ShippedUs     uint64                 `protobuf:"varint,3,opt,name=shipped_us,json=shippedUs,proto3" json:"shipped_us,omitempty"`               // its rows up to this may be trimmed
 	WholeRound    uint64                 `protobuf:"varint,5,opt,name=whole_round,json=wholeRound,proto3" json:"whole_round,omitempty"`            // the latest that has let it trim, so a cursor of an earlier one may miss rows
 	EarlierErasUs uint64                 `protobuf:"varint,4,opt,name=earlier_eras_us,json=earlierErasUs,proto3" json:"earlier_eras_us,omitempty"` // no row of an earlier era is later
+	Misdatings    []*Misdating           `protobuf:"bytes,6,rep,name=misdatings,proto3" json:"misdatings,omitempty"`                               // that no manifest is known to have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +594,13 @@ func (x *ShippingState) GetEarlierErasUs() uint64 {
 	return 0
 }
 
+func (x *ShippingState) GetMisdatings() []*Misdating {
+	if x != nil {
+		return x.Misdatings
+	}
+	return nil
+}
+
 type ShipResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shipments     []*Shipment            `protobuf:"bytes,1,rep,name=shipments,proto3" json:"shipments,omitempty"` // one for each order
@@ -647,8 +655,8 @@ type Shipment struct {
 	CutShort      bool                   `protobuf:"varint,6,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"` // it has filed rows that are not shipped
 	Cursors       []*ShippingCursor      `protobuf:"bytes,7,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	Sections      []*ShippedSection      `protobuf:"bytes,8,rep,name=sections,proto3" json:"sections,omitempty"`
-	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`           // only if they were asked for, or one is of a later round
-	Misdating     *Misdating             `protobuf:"bytes,780,opt,name=misdating,proto3" json:"misdating,omitempty"` // only if the partition's timestamps are far ahead of its nodes' clocks
+	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`             // only if they were asked for, or one is of a later round
+	Misdatings    []*Misdating           `protobuf:"bytes,781,rep,name=misdatings,proto3" json:"misdatings,omitempty"` // that the partition has seen since its cursors' rounds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,18 +754,21 @@ func (x *Shipment) GetMarks() []*ShippingState_Mark {
 	return nil
 }
 
-func (x *Shipment) GetMisdating() *Misdating {
+func (x *Shipment) GetMisdatings() []*Misdating {
 	if x != nil {
-		return x.Misdating
+		return x.Misdatings
 	}
 	return nil
 }
 
 // A Misdating is a span whose writes have timestamps from after its end, since clocks were once ahead. A restore to a time in it would lack them.
 type Misdating struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromUs        uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
-	ToUs          uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	FromUs uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
+	ToUs   uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`
+	// Only in those that a partition has seen:
+	LeadUs        uint64 `protobuf:"varint,3,opt,name=lead_us,json=leadUs,proto3" json:"lead_us,omitempty"` // the most by which its timestamps led its members' clocks
+	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`                 // its latest when this was logged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +813,20 @@ func (x *Misdating) GetFromUs() uint64 {
 func (x *Misdating) GetToUs() uint64 {
 	if x != nil {
 		return x.ToUs
+	}
+	return 0
+}
+
+func (x *Misdating) GetLeadUs() uint64 {
+	if x != nil {
+		return x.LeadUs
+	}
+	return 0
+}
+
+func (x *Misdating) GetRound() uint64 {
+	if x != nil {
+		return x.Round
 	}
 	return 0
 }
@@ -978,7 +1003,7 @@ const file_shipping_proto_rawDesc = "" +
 	"wholeRound\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\x93\x02\n" +
+	"generation\"\xcb\x02\n" +
 	"\rShippingState\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x04R\x06window\x125\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x1d\n" +
@@ -986,13 +1011,16 @@ const file_shipping_proto_rawDesc = "" +
 	"shipped_us\x18\x03 \x01(\x04R\tshippedUs\x12\x1f\n" +
 	"\vwhole_round\x18\x05 \x01(\x04R\n" +
 	"wholeRound\x12&\n" +
-	"\x0fearlier_eras_us\x18\x04 \x01(\x04R\rearlierErasUs\x1aK\n" +
+	"\x0fearlier_eras_us\x18\x04 \x01(\x04R\rearlierErasUs\x126\n" +
+	"\n" +
+	"misdatings\x18\x06 \x03(\v2\x16.heatsink.v1.MisdatingR\n" +
+	"misdatings\x1aK\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x04R\aclockUs\"C\n" +
 	"\fShipResponse\x123\n" +
-	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\x88\x03\n" +
+	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\x8a\x03\n" +
 	"\bShipment\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x16\n" +
@@ -1004,11 +1032,15 @@ const file_shipping_proto_rawDesc = "" +
 	"\tcut_short\x18\x06 \x01(\bR\bcutShort\x125\n" +
 	"\acursors\x18\a \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x127\n" +
 	"\bsections\x18\b \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\x125\n" +
-	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x125\n" +
-	"\tmisdating\x18\x8c\x06 \x01(\v2\x16.heatsink.v1.MisdatingR\tmisdating\"9\n" +
+	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x127\n" +
+	"\n" +
+	"misdatings\x18\x8d\x06 \x03(\v2\x16.heatsink.v1.MisdatingR\n" +
+	"misdatings\"h\n" +
 	"\tMisdating\x12\x17\n" +
 	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
-	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\"V\n" +
+	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\x12\x17\n" +
+	"\alead_us\x18\x03 \x01(\x04R\x06leadUs\x12\x14\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\"V\n" +
 	"\x0eShippingRecord\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x04R\bfounding\x12\x14\n" +
@@ -1047,16 +1079,17 @@ var file_shipping_proto_depIdxs = []int32{
 	5,  // 2: heatsink.v1.ShipOrder.command:type_name -> heatsink.v1.ShipCommand
 	2,  // 3: heatsink.v1.ShipCommand.cursors:type_name -> heatsink.v1.ShippingCursor
 	11, // 4: heatsink.v1.ShippingState.marks:type_name -> heatsink.v1.ShippingState.Mark
-	8,  // 5: heatsink.v1.ShipResponse.shipments:type_name -> heatsink.v1.Shipment
-	2,  // 6: heatsink.v1.Shipment.cursors:type_name -> heatsink.v1.ShippingCursor
-	1,  // 7: heatsink.v1.Shipment.sections:type_name -> heatsink.v1.ShippedSection
-	11, // 8: heatsink.v1.Shipment.marks:type_name -> heatsink.v1.ShippingState.Mark
-	9,  // 9: heatsink.v1.Shipment.misdating:type_name -> heatsink.v1.Misdating
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 5: heatsink.v1.ShippingState.misdatings:type_name -> heatsink.v1.Misdating
+	8,  // 6: heatsink.v1.ShipResponse.shipments:type_name -> heatsink.v1.Shipment
+	2,  // 7: heatsink.v1.Shipment.cursors:type_name -> heatsink.v1.ShippingCursor
+	1,  // 8: heatsink.v1.Shipment.sections:type_name -> heatsink.v1.ShippedSection
+	11, // 9: heatsink.v1.Shipment.marks:type_name -> heatsink.v1.ShippingState.Mark
+	9,  // 10: heatsink.v1.Shipment.misdatings:type_name -> heatsink.v1.Misdating
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_shipping_proto_init() }

@@ -206,6 +206,13 @@ func (m *ShippingState) CloneVT() *ShippingState {
 		}
 		r.Marks = tmpContainer
 	}
+	if rhs := m.Misdatings; rhs != nil {
+		tmpContainer := make([]*Misdating, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Misdatings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -251,7 +258,6 @@ func (m *Shipment) CloneVT() *Shipment {
 	r.Generation = m.Generation
 	r.ClosedUs = m.ClosedUs
 	r.CutShort = m.CutShort
-	r.Misdating = m.Misdating.CloneVT()
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*ShippingCursor, len(rhs))
 		for k, v := range rhs {
@@ -273,6 +279,13 @@ func (m *Shipment) CloneVT() *Shipment {
 		}
 		r.Marks = tmpContainer
 	}
+	if rhs := m.Misdatings; rhs != nil {
+		tmpContainer := make([]*Misdating, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Misdatings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -291,6 +304,8 @@ func (m *Misdating) CloneVT() *Misdating {
 	r := new(Misdating)
 	r.FromUs = m.FromUs
 	r.ToUs = m.ToUs
+	r.LeadUs = m.LeadUs
+	r.Round = m.Round
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -613,6 +628,23 @@ func (this *ShippingState) EqualVT(that *ShippingState) bool {
 	if this.WholeRound != that.WholeRound {
 		return false
 	}
+	if len(this.Misdatings) != len(that.Misdatings) {
+		return false
+	}
+	for i, vx := range this.Misdatings {
+		vy := that.Misdatings[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Misdating{}
+			}
+			if q == nil {
+				q = &Misdating{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -731,8 +763,22 @@ func (this *Shipment) EqualVT(that *Shipment) bool {
 			}
 		}
 	}
-	if !this.Misdating.EqualVT(that.Misdating) {
+	if len(this.Misdatings) != len(that.Misdatings) {
 		return false
+	}
+	for i, vx := range this.Misdatings {
+		vy := that.Misdatings[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Misdating{}
+			}
+			if q == nil {
+				q = &Misdating{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -754,6 +800,12 @@ func (this *Misdating) EqualVT(that *Misdating) bool {
 		return false
 	}
 	if this.ToUs != that.ToUs {
+		return false
+	}
+	if this.LeadUs != that.LeadUs {
+		return false
+	}
+	if this.Round != that.Round {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1287,6 +1339,18 @@ func (m *ShippingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Misdatings) > 0 {
+		for iNdEx := len(m.Misdatings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Misdatings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.WholeRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeRound))
 		i--
@@ -1397,17 +1461,19 @@ func (m *Shipment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Misdating != nil {
-		size, err := m.Misdating.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Misdatings) > 0 {
+		for iNdEx := len(m.Misdatings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Misdatings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xea
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x30
-		i--
-		dAtA[i] = 0xe2
 	}
 	if len(m.Marks) > 0 {
 		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1520,6 +1586,16 @@ func (m *Misdating) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Round != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LeadUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadUs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ToUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToUs))
@@ -1799,6 +1875,12 @@ func (m *ShippingState) SizeVT() (n int) {
 	if m.WholeRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WholeRound))
 	}
+	if len(m.Misdatings) > 0 {
+		for _, e := range m.Misdatings {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1862,9 +1944,11 @@ func (m *Shipment) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Misdating != nil {
-		l = m.Misdating.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Misdatings) > 0 {
+		for _, e := range m.Misdatings {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1881,6 +1965,12 @@ func (m *Misdating) SizeVT() (n int) {
 	}
 	if m.ToUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToUs))
+	}
+	if m.LeadUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeadUs))
+	}
+	if m.Round != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3144,6 +3234,40 @@ func (m *ShippingState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misdatings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Misdatings = append(m.Misdatings, &Misdating{})
+			if err := m.Misdatings[len(m.Misdatings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3502,9 +3626,9 @@ func (m *Shipment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 780:
+		case 781:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Misdating", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Misdatings", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3531,10 +3655,8 @@ func (m *Shipment) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Misdating == nil {
-				m.Misdating = &Misdating{}
-			}
-			if err := m.Misdating.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Misdatings = append(m.Misdatings, &Misdating{})
+			if err := m.Misdatings[len(m.Misdatings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3623,6 +3745,44 @@ func (m *Misdating) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadUs", wireType)
+			}
+			m.LeadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4992,6 +5152,40 @@ func (m *ShippingState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misdatings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Misdatings = append(m.Misdatings, &Misdating{})
+			if err := m.Misdatings[len(m.Misdatings)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5354,9 +5548,9 @@ func (m *Shipment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 780:
+		case 781:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Misdating", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Misdatings", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5383,10 +5577,8 @@ func (m *Shipment) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Misdating == nil {
-				m.Misdating = &Misdating{}
-			}
-			if err := m.Misdating.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Misdatings = append(m.Misdatings, &Misdating{})
+			if err := m.Misdatings[len(m.Misdatings)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5475,6 +5667,44 @@ func (m *Misdating) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadUs", wireType)
+			}
+			m.LeadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -156,3 +156,16 @@ func TestDatesFollowTheHoldersClockUnlessThatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSpanOfTheClocksIgnoresOneWildOneAndOneLateReport(t *testing.T) {
+	p, start := Poll{Voters: 5}, time.Unix(1_800_000_000, 0)
+	for i, round := range []struct{ off, earliest, latest time.Duration }{{0, 0, 2 * time.Minute}, {-time.Hour, 0, 2 * time.Minute}, {-time.Hour, -time.Hour, -58 * time.Minute}} {
+		now := Instant{start.Add(time.Duration(i) * time.Second), time.Duration(i) * time.Second}
+		for node, off := range map[string]time.Duration{"a": -9 * time.Hour, "b": 0, "c": 0, "d": 2 * time.Minute, "e": 9 * time.Hour} {
+			p.Vote(now, node, now.Wall.Add(off+round.off).UnixMilli())
+		}
+		if earliest, latest, known := p.Span(now); !known || earliest.Sub(now.Wall) != round.earliest || latest.Sub(now.Wall) != round.latest {
+			t.Errorf("after %d reports, the span is from %v to %v", i+1, earliest.Sub(now.Wall), latest.Sub(now.Wall))
+		}
+	}
+}

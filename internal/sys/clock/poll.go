@@ -21,12 +21,55 @@ type Poll struct {
 	Voters int
 
 	votes  ballots
+	firm   map[string]firmVote
 	result *sample // of the latest count, if that found a majority
 	own    Clock   // this machine's, checked against the results
 }
 
 // Vote takes what a node's wall clock says, in Unix milliseconds. Zero abstains.
-func (p *Poll) Vote(now Instant, node string, wallMs int64) { p.votes.cast(now, node, wallMs) }
+func (p *Poll) Vote(now Instant, node string, wallMs int64) {
+	if p.votes.cast(now, node, wallMs); wallMs == 0 {
+		return
+	}
+	if p.firm == nil {
+		p.firm = map[string]firmVote{}
+	}
+	vote, last := sample{time.UnixMilli(wallMs), now}, p.firm[node]
+	fell := last.carriedTo(now).Sub(vote.said) > smallestJump && !last.said.IsZero()
+	if fell && last.fellAt == nil {
+		last.fellAt = &now
+	} else if !fell || now.Mono-last.fellAt.Mono >= smallestJump/2 {
+		last = firmVote{sample: vote}
+	}
+	p.firm[node] = last
+}
+
+// A firmVote falls only once a later vote bears that out. One that has lain unread, as through a pause, looks like a clock that was put back.
+type firmVote struct {
+	sample
+	fellAt *Instant
+}
+
+// Span returns the earliest and the latest date that a majority of any three nodes can show: it leaves out the one furthest on either side.
+// The nodes needn't agree, but most must have been heard.
+func (p *Poll) Span(now Instant) (earliest, latest time.Time, known bool) {
+	p.votes.dates(now)
+	var dates []time.Time
+	for node, vote := range p.firm {
+		if _, live := p.votes[node]; live {
+			dates = append(dates, vote.carriedTo(now))
+		} else if now.Mono-vote.heard.Mono > time.Hour {
+			delete(p.firm, node)
+		}
+	}
+	if len(dates) <= p.Voters/2 {
+		return earliest, latest, false
+	}
+	if slices.SortFunc(dates, time.Time.Compare); len(dates) >= 3 {
+		dates = dates[1 : len(dates)-1]
+	}
+	return dates[0], dates[len(dates)-1], true
+}
 
 // Result returns the cluster's time in Unix milliseconds, or zero unless at least
 // two nodes, and more than half of all, have lately agreed on it.

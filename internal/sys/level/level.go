@@ -94,7 +94,7 @@ var introduced = map[Level][]string{
 		"ClusterStatus.streams", "ClusterStatus.stream_bytes", "MemberReport.stream_lags_ms",
 
 		// Shipping histories.
-		"Table.recovery_days", "TableUpdate.recovery_days", "BackupSegment.clock_us", "BackupSegment.latest_us", "Command.ship", "Lock.timestamp_us",
+		"Table.recovery_days", "TableUpdate.recovery_days", "BackupSegment.clock_us", "BackupSegment.latest_us", "Command.ship", "Command.misdating", "Lock.timestamp_us",
 
 		// Clients' pools, which need no gate: nothing of them is stored, and release 0.4 does without.
 		"Request.client", "Request.back_to_back",
