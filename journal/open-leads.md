@@ -47,7 +47,6 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Recovery, exports and on-demand tables
 
-- **Take what is left of [D781](../docs/known-issues.md#lost-data-and-wrong-answers) first.** It is a wrong answer, and needs a test and a fix.
 - Recovery raises bystanders' p99 1.1 to 1.2 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
 - Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, a rolling mix with 0.4, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.

@@ -429,7 +429,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | | what happened | state |
 |---|---|---|
 | [D780](d780-a-retry-succeeds-after-a-restore.md) | after a restore, the retry of a cancelled transaction or a needless write took effect | fixed |
-| [D781](d781-clocks-that-were-ahead-hide-writes.md) | after clocks had been ahead, restores lacked every later write | **partly open** |
+| [D781](d781-clocks-that-were-ahead-hide-writes.md) | after clocks had been ahead, restores lacked every later write | fixed |
 | [D782](d782-a-csv-import-drops-carriage-returns.md) | an import from CSV dropped carriage returns from strings | fixed |
 
 **Tools**

@@ -4,11 +4,11 @@
 
 Timestamps never fall, and each round of shipping dates every partition. The nodes' clocks were a day ahead for 4 s. For the next day every second was then said to be restorable, but a restore to it held the table as it was when the clocks jumped. The clocks were right by then, `heatsink status` was healthy, and no alert fired, since the rounds were whole and the latest time was not behind.
 
-## The fix
+## The first fix
 
-A partition tells control when its clock leads its members' by over 15 minutes, which is as much as routers allow a signature. The window then records a span, from its last whole round to that clock, whose seconds can't be restored or exported. The lag counts from the span's start, so the alert fires, and `heatsink status` gives the cause and the end.
+A partition told control when its clock led its members' by over 15 minutes, which is as much as routers allow a signature. The window then recorded a span, from its last whole round to that clock, whose seconds couldn't be restored or exported. The lag counts from the span's start, so the alert fires, and `heatsink status` gives the cause and the end.
 
-Clocks that are slow now look the same to a partition, and machines that boot in 1970 must not hide a month of good seconds. So the partition says nothing if its clocks are behind a date that has surely passed. And control believes it only if the table's clocks have leaped by at least half that much, against the time that it has measured.
+Clocks that are slow now look the same to a partition, and machines that boot in 1970 must not hide a month of good seconds. So the partition said nothing if its clocks were behind a date that has surely passed. And control believed it only if the table's clocks had leaped by at least half that much, against the time that it had measured.
 
 | option | why not |
 |---|---|
@@ -17,8 +17,30 @@ Clocks that are slow now look the same to a partition, and machines that boot in
 | Let commit times fall | An item's later write would be restored without the rest of a transaction that came before it. |
 | Map each second to a timestamp, with the cluster's lead | It would keep those seconds restorable. But every node would have to date by that lead, and all tables would have to share it. Not tried. |
 
-## What is left
+That left a lead of under 15 minutes, and a window that ended while clocks were ahead. Reading for the second fix found four more:
 
-The seconds are refused, and not made right: such a table has no new restorable time until the date has caught up, which can take half a year. A lead of under 15 minutes still misdates writes by that much, for that long. And a window that ends while the clocks are still wrong keeps its false end.
+- A lead that came and went between two rounds, or while the store or control was down, was never seen.
+- Clocks that were ahead from the start had made no leap, so they were taken for slow once they were put right.
+- Until the next round, the last manifest offered its false end.
+- The converse. A quiet partition's timestamps lag by up to a round, so after clocks fell its writes were dated into seconds that had passed. A restore held later writes.
 
-**Tests.** `TestSecondsAreNotRestorableWhileWritesAreDatedAhead` has fast and slow clocks, and `TestAPartitionTellsWhenItsClockLeadsTheDate` the partition's part.
+## The second fix
+
+**A second is refused if the nodes' clocks showed it while the table's timestamps were already beyond it.** Two observers apply that.
+
+Each replica compares its timestamps with its members' clocks once a second, and a leader logs any lead of over 3 s. The state keeps that until a manifest has it, so no outage or restart loses it. It logs a fall of the date too.
+
+Control keeps the span of the nodes' clocks in the manifest, and compares each reading with the last, by measured time. That covers the windows that have ended. It does so again for each caller, so an old manifest offers nothing false. A lead that is no more than the distance between the clocks is their own error, which transactions carry from fast nodes to slow ones. So clocks that stay minutes apart cost nothing.
+
+**Nothing can tell clocks that were put right from clocks that have turned slow.** A cluster that starts an hour fast and is corrected sees just what one sees that starts right and loses an hour. The first fix guessed by leaps, and so gave wrong answers in the first case. Now both lose the seconds that were shown twice, and the round in which the clocks fell. The seconds that are about to be shown are refused too, and come back if the clocks leap over them. A boot in 1970 costs only that round.
+
+| option | why not |
+|---|---|
+| Only control looks | It is blind while it is down, and between rounds. |
+| Only compare each write's timestamp with its date | A write that was dated ahead agrees with its date. If none follows, nothing shows. |
+| Keep what a node has seen in its memory | A restart during an outage of the store would lose it. |
+| Give back the seconds that were shown twice, once clocks leap forward again | A time server that is wrong, right and wrong again looks the same. |
+
+The bound of 4 s is the 3 s and the second between two looks. While control is away, reports wait for it, looks are up to 4 s apart, and the agreed date that times the absence may be 5 s off.
+
+**Tests.** `control/backups/shipping_clocks_test.go` writes once a second through stories of wrong clocks, and judges every second that is offered. `TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt` has the partition's part. The script now has a lead of 12 s and a window that ends. Both gave wrong restores before this fix.

@@ -46,9 +46,13 @@ func Read(m *wire.ShippingManifest, now *wire.NodeClocks, timed bool) Reading {
 // beganUs is when the manifest's clocks were read, if the present ones are right.
 func (r Reading) beganUs() uint64 { return r.now.LatestUs - min(r.now.LatestUs, r.sinceUs) }
 
+func (r Reading) fell() bool {
+	return r.was != nil && r.now != nil && r.was.LatestUs > r.beganUs()+wire.MaxLeadUs
+}
+
 // Reviewed returns the manifest, or if clocks have been put back since it was written, a copy without the seconds that this has put in doubt.
 func (r Reading) Reviewed(m *wire.ShippingManifest) *wire.ShippingManifest {
-	if r.was == nil || r.now == nil || r.was.LatestUs <= r.beganUs()+wire.MaxLeadUs {
+	if !r.fell() {
 		return m
 	}
 	m = m.CloneVT()
@@ -81,6 +85,10 @@ func (r Reading) noteShown(w *wire.RecoveryWindow) {
 			refuse(w, fromUs-min(fromUs, slackUs), min(fromUs+r.sinceUs+slackUs, w.LatestUs))
 		}
 	}
+	// Since they fell, a quiet partition may have given its writes timestamps from the time of the last round.
+	if r.fell() {
+		refuse(w, r.was.EarliestUs, r.was.LatestUs+r.sinceUs+slackUs)
+	}
 	// Seconds that every clock has leaped over may be yet to come, and the cluster may not live to see that.
 	if leftUs := max(r.was.LatestUs, w.LatestUs); r.timed && r.now.EarliestUs > leftUs+r.sinceUs+wire.MaxLeadUs {
 		refuse(w, leftUs, r.now.EarliestUs-r.sinceUs)
@@ -97,23 +105,31 @@ func (r Reading) noteAhead(w *wire.RecoveryWindow) {
 	}
 }
 
-// noteShipments takes a round's answers for an open window, before that has moved.
-func (r Reading) noteShipments(w *wire.RecoveryWindow, shipments []*wire.Shipment) {
-	// Transactions carry timestamps from the fastest clocks to the slowest, so a lead that is no more than their distance is the clocks' own error.
-	now := cmp.Or(r.now, r.was)
-	excusedUs := wire.MaxLeadUs + min(spreadOf(now), spreadOf(cmp.Or(r.was, now)))
+// unexcused returns the leads that some answers tell of. Transactions carry timestamps from the fastest clocks to the slowest,
+// so one that is no more than their distance is the clocks' own error.
+func (r Reading) unexcused(shipments []*wire.Shipment) (leads []*wire.Misdating) {
+	excusedUs := wire.MaxLeadUs + min(spreadOf(cmp.Or(r.now, r.was)), spreadOf(cmp.Or(r.was, r.now)))
 	for _, s := range shipments {
+		leads = append(leads, s.Misdatings...)
+	}
+	return slices.DeleteFunc(leads, func(m *wire.Misdating) bool { return m.LeadUs <= excusedUs })
+}
+
+// mustWait reports whether some answers can't be judged until most nodes have been heard again.
+func (r Reading) mustWait(shipments []*wire.Shipment) bool {
+	return r.now == nil && r.was != nil && len(r.unexcused(shipments)) > 0
+}
+
+// noteShipments takes a round's answers for an open window, before that has moved, and the round's elapsed time.
+func (r Reading) noteShipments(w *wire.RecoveryWindow, shipments []*wire.Shipment, elapsedMs uint64) {
+	sinceUs := 1000 * (max(elapsedMs, r.now.GetElapsedMs()) + cmp.Or(r.now, r.was).GetUntimedMs() - w.ElapsedMs - w.UntimedMs)
+	for _, m := range r.unexcused(shipments) { // clocks can have shown no more seconds than have passed
+		refuse(w, m.FromUs, min(m.ToUs, m.FromUs+sinceUs+wire.MaxLeadUs))
+	}
+	for _, s := range shipments {
+		w.LatestUs = max(w.LatestUs, s.ClosedUs)
 		for _, c := range s.Cursors {
 			w.LatestUs = max(w.LatestUs, c.ThroughUs)
-		}
-		for _, m := range s.Misdatings {
-			switch w.LatestUs = max(w.LatestUs, m.ToUs); {
-			case m.LeadUs <= excusedUs:
-			case r.now != nil: // its clocks can have shown no more seconds than have passed
-				refuse(w, m.FromUs, min(m.ToUs, m.FromUs+1000*(r.now.ElapsedMs+r.now.UntimedMs-w.ElapsedMs-w.UntimedMs)+wire.MaxLeadUs))
-			case isNear(w, m):
-				refuse(w, m.FromUs, m.ToUs)
-			}
 		}
 	}
 	// While control is away, a node goes on by the last time that it heard, though its clock has been put right.
@@ -123,11 +139,6 @@ func (r Reading) noteShipments(w *wire.RecoveryWindow, shipments []*wire.Shipmen
 }
 
 func spreadOf(c *wire.NodeClocks) uint64 { return c.GetLatestUs() - c.GetEarliestUs() }
-
-// isNear is false of clocks that are nowhere near a window's seconds, as in 1970. They need hide none before they have shown it.
-func isNear(w *wire.RecoveryWindow, m *wire.Misdating) bool {
-	return m != nil && m.FromUs+wire.MaxRecoveryDays*dayMs*1000 > w.FromUs
-}
 
 func refuse(w *wire.RecoveryWindow, fromUs, toUs uint64) {
 	all := slices.DeleteFunc(joined(w.Misdatings, &wire.Misdating{FromUs: fromUs, ToUs: toUs}), func(m *wire.Misdating) bool { return m.ToUs < w.FromUs })
@@ -153,7 +164,8 @@ func joined(some []*wire.Misdating, another *wire.Misdating) (all []*wire.Misdat
 
 // refused returns all the spans that a window lacks.
 func refused(w *wire.RecoveryWindow) []*wire.Misdating {
-	if isNear(w, w.GetAhead()) {
+	// Clocks that are nowhere near its seconds, as in 1970, need hide none before they have shown it.
+	if w.GetAhead() != nil && w.Ahead.FromUs+wire.MaxRecoveryDays*dayMs*1000 > w.FromUs {
 		return joined(w.Misdatings, w.Ahead)
 	}
 	return w.GetMisdatings()

@@ -237,13 +237,13 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 	case p.broken:
 		closeWindow(r.next, p.ShippedTable)
 		return nil
-	case w == nil && !answered:
+	case w == nil && !answered, r.clocks.mustWait(p.shipments):
 		return nil
 	case w == nil:
 		w = &wire.RecoveryWindow{Began: r.next.Round, Oldest: &wire.BaseMark{FirstRound: r.next.Round}}
 		p.Windows = append(p.Windows, w)
 	}
-	r.clocks.noteShipments(w, p.shipments)
+	r.clocks.noteShipments(w, p.shipments, r.next.ElapsedMs)
 	var cursors keyspace.Map[*wire.ShippingCursor]
 	for _, c := range p.Cursors {
 		cursors.Set(c.Range(), c)

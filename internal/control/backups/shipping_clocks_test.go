@@ -219,7 +219,7 @@ func TestClocksThatAreSlowOrApartLeaveRecoveryWhole(t *testing.T) {
 	})
 	tellClockStory(t, "1970", 0, func(s *clockStory) {
 		var before int64
-		s.elect(func() { before = s.pass(10*minute, 0, 0) - 70 })
+		s.elect(func() { before = s.pass(10*minute+30*time.Second, 0, 0) - 70 })
 		wrongBy := -time.Since(time.Unix(100, 0))
 		s.pass(time.Second, wrongBy, 0)
 		s.elect(func() {
@@ -231,6 +231,7 @@ func TestClocksThatAreSlowOrApartLeaveRecoveryWhole(t *testing.T) {
 			after := s.pass(2*minute, 0, 0)
 			s.pass(2*minute, 0, 0)
 			s.want(true, s.first+60, before, after)
+			s.want(false, before+60) // a quiet partition's later writes may be dated before it
 		})
 	})
 }

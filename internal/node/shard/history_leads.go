@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type leadWatch struct {
 	fromUs uint64 // of the one that goes on, if the last look found one
 	dateUs uint64 // of the last look
 	at     time.Duration
+
+	stampUs uint64 // the date that a write would have had then
 }
 
 // watchLeads sorts only the groups that have something to log, since as a rule none has.
@@ -59,9 +62,21 @@ func (w *leadWatch) look(g *group) {
 	case w.fromUs == 0 || max(lastUs, w.dateUs)-min(lastUs, w.dateUs) > wire.MaxLeadUs: // the clocks have been set
 		w.fromUs = lastUs
 	}
+	w.noteFall(st.TimestampUs, dateOf(g.s.host, st.Desc), dateUs)
 	if w.dateUs, w.at = dateUs, g.s.now; w.fromUs != 0 {
 		w.seen = partition.WithMisdating(w.seen, &wire.Misdating{FromUs: w.fromUs, ToUs: st.TimestampUs, LeadUs: st.TimestampUs - dateUs})
 	}
+}
+
+// noteFall is for the converse. A quiet partition's timestamps lag the date, so once that has fallen, writes get timestamps of seconds that have passed.
+func (w *leadWatch) noteFall(timestampUs, stampUs, dateUs uint64) {
+	switch fromUs := max(timestampUs, stampUs); {
+	case w.stampUs > fromUs+wire.MaxLeadUs:
+		w.seen = partition.WithMisdating(w.seen, &wire.Misdating{FromUs: fromUs, ToUs: w.stampUs, LeadUs: w.stampUs - stampUs})
+	case w.stampUs == 0 && w.fromUs != 0: // it fell before this process began, from nobody knows where
+		w.seen = partition.WithMisdating(w.seen, &wire.Misdating{FromUs: fromUs, ToUs: math.MaxUint64, LeadUs: timestampUs - dateUs})
+	}
+	w.stampUs = stampUs
 }
 
 // review looks, and has a leader log what the state lacks.

@@ -192,11 +192,12 @@ func TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt(t *testing.T)
 	settings := st.holder(st.leader(0), 0).replica.State().Settings.CloneVT()
 	settings.Version, settings.History = settings.Version+1, &wire.HistorySettings{Era: 1, Shipped: true}
 	st.admin(0, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	date := func() time.Duration { return st.now + time.Minute } // so that slow clocks stay above the date that has surely passed
 	pass := func(seconds int, wrongBy time.Duration) {
 		for range seconds {
 			for _, name := range st.names {
 				a := st.actors[name]
-				ms := (st.now + wrongBy).Milliseconds()
+				ms := (date() + wrongBy).Milliseconds()
 				a.clocks = map[string]int64{"a": ms, "b": ms, "c": ms}
 				a.shard.Report(st.now, new(wire.NodeReport))
 				a.flush()
@@ -223,7 +224,7 @@ func TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt(t *testing.T)
 	cursors = ship(1).Cursors
 	pass(1, 20*time.Second)
 	st.write(1)
-	putRightUs, aheadUs := uint64(st.now.Microseconds()), st.holder("a", 0).replica.State().TimestampUs
+	putRightUs, aheadUs := uint64(date().Microseconds()), st.holder("a", 0).replica.State().TimestampUs
 	pass(40, 0) // the lead passes with nothing written
 	if logged := st.holder("b", 0).replica.State().History.Shipping.Misdatings; len(logged) != 1 {
 		t.Errorf("a follower has %v", logged)
@@ -238,6 +239,16 @@ func TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt(t *testing.T)
 	}
 	if m := ship(4).Misdatings; len(m) > 0 {
 		t.Errorf("it still tells of %v", m)
+	}
+
+	pass(50, 0)
+	fellUs := uint64(date().Microseconds())
+	pass(1, -30*time.Second) // to well above its timestamps
+	st.write(1)
+	pass(40, 0)
+	stampedUs := st.holder("a", 0).replica.State().TimestampUs
+	if m := ship(5).Misdatings; len(m) != 1 || m[0].FromUs > stampedUs || m[0].ToUs+2e6 < fellUs {
+		t.Errorf("a write after %d is dated %d, and it tells of %v", fellUs, stampedUs, m)
 	}
 }
 
