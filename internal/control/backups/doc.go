@@ -36,3 +36,25 @@ package backups
 //     checksums within 30 s. So of larger sets, two are kept.
 //   - Each of its tables is in the newest set too, or the catalog remembers that it was deleted.
 //   - No cluster has announced a restore from it in the last day.
+//
+// # Point-in-time recovery
+//
+// docs/recovery.md has what an operator needs.
+//
+//   - Each partition keeps its recent changes on disk for about 20 minutes, or until they are shipped. Only an item's last change
+//     in each second is shipped. Control then writes a manifest, which leads to every file.
+//   - Shipping is background work that --backup-rate doesn't limit. A table that has fallen behind may go eight times as fast. A
+//     partition that is down holds back its own table, and no other.
+//   - A base is a full copy of a table, from which a restore begins. It is made like a backup, but isn't listed with them, and
+//     doesn't keep its table from being deleted. A table that hasn't changed is not copied again. An election of control restarts
+//     the bases that are being copied. If a partition's clocks are ahead, the first base can't be restored until the others' have
+//     reached that time.
+//   - An idle table costs one log entry a minute in each partition, and about 100 bytes in the manifest. A node writes one object
+//     a minute, and one for each 16 MiB. A base takes about four, and one for each 4 MiB.
+//   - A node loads up to four partitions at once, and each can take about 500 MB of memory if all its items have changed.
+//   - A name stands for whichever table had it at that time: the cluster's own if it has had one, and otherwise that of the only
+//     other cluster that can restore the time.
+//   - Files are deleted once they are older than the period, both by the date and by the time that control has measured, so a
+//     clock that jumps ahead deletes nothing. A deletion that is refused is tried again every 15 minutes. Nothing is deleted
+//     while a cluster that can write to the store restores to a time.
+//   - A copy of a cluster has manifests of its own, and neither deletes what the other needs.
