@@ -1,7 +1,7 @@
 """Every node's clock is ahead for a moment, and is then put right: first by 12 s, and then by a day. Writes go on.
 
 One table's recovery is turned off while they are a day ahead. A restore to a later second must hold the writes that were answered before it,
-or else be refused. --control leaves the clocks alone."""
+or else be refused. Soon after the larger lead there must be restorable seconds again, with whole transactions. --control leaves the clocks alone."""
 import struct
 from rig.pasts import *
 
@@ -21,8 +21,9 @@ def shift_clock(process, seconds):
 
 
 def run():
-    c = Site(cflags=QUICK); past, recovery, tables = Past(c), Recovery(c), ["gold", "ended"]
+    c = Site(cflags=QUICK); past, recovery, tables = Past(c), Recovery(c), ["gold", "pool", "ended"]
     for t in tables: c.create(t, tags={"heatsink:partitions": "2"}); recovery.turn(t)
+    past.open_accounts(tables[:2]); past.keep(past.pay, .02)
     for i in range(2): past.keep(lambda i=i: past.mix(f"w{i}", tables), .05)
 
     def shift(seconds):
@@ -42,12 +43,16 @@ def run():
     shift(12); doubtful = [shift(0)]; time.sleep(14)
     good.append(recovery.reach(*tables)); time.sleep(3)
     shift(86400); recovery.turn("ended", False); time.sleep(2)
-    shift(0); time.sleep(4); doubtful.append(int(time.time())); time.sleep(5); past.stop()
+    doubtful.append(shift(0) - 2); soon = recovery.reach(*tables[:2]) + 2; until(lambda: min(map(recovery.latest, tables[:2])) > soon + 1, 60)
+    past.stop()
     log({t: [(date(a), date(b)) for a, b in recovery.windows(t)] for t in tables}, c.cli("status")[1])
     wrong = []
     for second in good + doubtful:
         found = restore(second); wrong += past.wrong_at(second, found)[:3]
         if second in good and len(found) < len(tables): wrong.append(f"{second} is refused, though the clocks were right")
+    for second in soon, soon + 1:  # one of these is rounded down to the second before
+        found = restore(second); wrong += min((past.wrong_at(second - off, found) for off in (0, 1)), key=len)[:3]
+        if set(found) != {"gold", "pool"} and not CONTROL: wrong.append(f"{second} can be restored for {list(found)}")
     for line in wrong: log("WRONG", line)
     return wrong
 

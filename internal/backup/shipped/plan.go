@@ -29,14 +29,19 @@ func windowOf(w *wire.RecoveryWindow) Window {
 // They overlap only if the table's clock fell when it was salvaged. It accepts nil.
 func Windows(t *wire.ShippedTable) (windows []Window) {
 	for _, stored := range t.GetWindows() {
-		left := windowOf(stored)
-		for _, m := range refused(stored) {
-			windows = append(windows, Window{left.From, min(left.To, int64(m.FromUs/1e6))})
-			left.From = max(left.From, secondAfter(m))
-		}
-		windows = append(windows, left)
+		windows = append(windows, piecesOf(stored)...)
 	}
-	return slices.DeleteFunc(windows, func(w Window) bool { return w.From > w.To })
+	return windows
+}
+
+// piecesOf returns what is left of a window between the seconds that it refuses.
+func piecesOf(stored *wire.RecoveryWindow) (windows []Window) {
+	left := windowOf(stored)
+	for _, m := range refused(stored) {
+		windows = append(windows, Window{left.From, min(left.To, int64(m.FromUs/1e6))})
+		left.From = max(left.From, secondAfter(m))
+	}
+	return slices.DeleteFunc(append(windows, left), func(w Window) bool { return w.From > w.To })
 }
 
 // ErrNotRestorable says that a time is in none of a table's windows.
@@ -48,6 +53,7 @@ var ErrNotRestorable = errors.New("the table can't be restored to that time")
 type Plan struct {
 	Base     *wire.Backup // sealed, so archive.Manifest reads it
 	Sections []*wire.ShippedSection
+	Second   int64 // of timestamps, for Applies
 }
 
 // Applies reports whether a restore to a second takes a row over what the base has. The segment is the base's that has the row's hash.
@@ -61,14 +67,15 @@ func (s *Store) Plan(ctx context.Context, t *wire.ShippedTable, second int64) (*
 	if err != nil {
 		return nil, err
 	}
+	second = wire.Smear(stretch.SmearUs).Second(second)
 	sections, err := s.Sections(ctx, stretch, second)
-	return &Plan{base, sections}, err
+	return &Plan{base, sections, second}, err
 }
 
 // Start returns the base for a restore to a second, and the links that have the changes since. It reads one link for each later base.
 func (s *Store) Start(ctx context.Context, t *wire.ShippedTable, second int64) (base *wire.Backup, _ *wire.ShippedStretch, _ error) {
 	for _, w := range slices.Backward(t.GetWindows()) {
-		if !windowOf(w).Contains(second) {
+		if !slices.ContainsFunc(piecesOf(w), func(piece Window) bool { return piece.Contains(second) }) {
 			continue
 		}
 		last := w.Last // the earliest link that is known to complete that second
@@ -81,7 +88,7 @@ func (s *Store) Start(ctx context.Context, t *wire.ShippedTable, second int64) (
 				last = at
 			}
 			if at = link.PreviousBase; SecondOf(link.Base.GetMark().GetFromUs()) <= second {
-				return link.Base.Backup, &wire.ShippedStretch{Last: last, After: link.Base.After}, nil
+				return link.Base.Backup, &wire.ShippedStretch{Last: last, After: link.Base.After, SmearUs: w.SmearUs}, nil
 			}
 		}
 	}
@@ -91,7 +98,7 @@ func (s *Store) Start(ctx context.Context, t *wire.ShippedTable, second int64) (
 // linksToMilestone is also how many are read at once, which hides a remote store's latency.
 const linksToMilestone = 64
 
-// Sections returns those of some links that have changes up to a second, the latest first.
+// Sections returns those of some links that have changes up to a second of timestamps, the latest first.
 func (s *Store) Sections(ctx context.Context, stretch *wire.ShippedStretch, second int64) ([]*wire.ShippedSection, error) {
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(linksToMilestone)
