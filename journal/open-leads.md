@@ -50,8 +50,9 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - Recovery raises bystanders' p99 1.1 to 1.2 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
 - Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, a rolling mix with 0.4, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
-- An election restarts the bases that are being made. A stuck restore holds up all pruning. Nothing notices a lost file before a restore, or prunes a dead cluster's.
-- If control reboots and loses its catalog seconds later, the store keeps a second cluster, and a new one then needs `--from-cluster`. An unmounted store gives a restore a 400 that says "damaged", and not a 503. `restore-all` exits 0 when it leaves out a table whose recovery was turned off.
+- An election restarts the bases that are being made. A stuck export holds up all pruning. Nothing notices a lost file before a restore, or prunes a dead cluster's.
+- `restore-all` exits 0 when it leaves out a table that was deleted after the time, if its history had ended before, as when the store was down. It names the table.
+- [A smear](bugs/d781-clocks-that-were-ahead-hide-writes.md#restorable-again) has not met faults, splits, streams' readers or the simulation. A cluster whose clocks were ahead from its first start gets none.
 - `heatsink tables` shows whole units beside a budget that eventual reads pay half of. The bound of 110% was not tried at 40,000, idle tables were measured at 3,000, and an import into an on-demand table is no longer split beforehand. The Kubernetes files and the Dockerfile have changed, and were not run. There is no gzip, CORS or PROXY protocol.
 
 ## Limits that could be lifted
@@ -70,9 +71,8 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - A dead router's slow lock, if only eventually consistent reads meet it, may last 4 s.
 - A comparison covers items and global indexes' entries, but not local indexes, expiry entries or request IDs. A write or a move before the first pass can erase a difference. One disputed item stops its table's full scans and backups, and so `backup-all`.
 - After a mistaken `found`, a router that runs on while it is undone can finish the first cluster's upgrade. Only the runbook prevents that, by stopping the routers. Nodes of 0.3 hold no deposit, so such a founding would admit them. `status` says "healthy" while it turns another cluster's nodes away.
-- A salvage voids a dispute that its survivor has logged but not applied. It takes two lost disks within milliseconds of that entry.
 - A disk that fills completely before the ring's keeper has made room for votes is no longer tested. That window was closed at once with Pebble's log.
-- Deleting a `FAILED` backup in a copy of a cluster deletes the original's.
+- Deleting a `FAILED` backup in a copy of a cluster deletes the original's, if that is still being made. Once it is finished, the copy shows it as `AVAILABLE`.
 - `catalog/ahead.go` learns of each save of the database from a line that bbolt logs. Look at it when etcd is upgraded.
 
 ## Seen once or twice
@@ -82,7 +82,6 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - `TestANodeThatIsStuckInItsDiskIsGivenUp` failed once on an overloaded machine, as both survivors stalled on flushes. The torture refused bystanders as `busy` in three runs on that machine, and none once it was quieter.
 - A merge that can't be made times out with a 500 that blames control.
 - The outside check ran once at `704cf05f`, for 121 of its 122 scenarios. No promise about data broke. Nine about service did: P20, P30, P31, P33, P36, P80, P90 and P120 in ways that fit known issues, and P42 by one read that took 1.54 s as a node's link turned slow, which resembles F109. P33 broke 1,986 times in 252,588, and has not been compared with 0.4's count.
-- With every node down, `settle-locks` names them, says that 0 items wait, and exits 0. `roster.checkAllSeen` would mend that, as it did [H441](bugs/README.md), but the command is meant to be run just after nodes are lost.
 - Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
 - On full cores, transactions were `unreachable`, and one unknown, with no fault. The outside checker's `op-flicker` broke P33 once there.
 - A batch of 90 KB items with a local index, under announced keys, was refused as a hot key for 60 s.

@@ -57,7 +57,7 @@ A new base is due when the changes are 1.5 times the last one's size, counting 1
 
 ## Pruning
 
-A manifest first lets go of bases and windows that are older than the period, by the date and by measured time. Files are deleted a quarter of an hour later, and not while any restore to a time is announced. Files are filed by period and by round, so pruning lists only folders that it is about to empty, and never 100 million objects.
+A manifest first lets go of bases and windows that are older than the period, by the date and by measured time. Files are deleted a quarter of an hour later, unless a restore that needs them is announced. Files are filed by period and by round, so pruning lists only folders that it is about to empty, and never 100 million objects.
 
 A line deletes nothing that another line's latest manifest may lead to. It deletes its ancestor's files only after 35 days, and never while that ancestor is still written.
 
@@ -119,6 +119,6 @@ At first it took 13 and **21 s**. Shipping is background work, whose pace falls 
 
 - An election of control restarts the bases that are being copied. For a table of terabytes that is hours.
 - Nothing reads the changes back until a restore does, so a file that the store has lost goes unnoticed, and spoils the times from there to the next base.
-- A restore that is stuck holds up all pruning.
+- An export that is stuck holds up all pruning. A restore did too, and now keeps only its base and the rounds from that to its own beginning.
 - A node that hangs holds a round for up to 50 s. The other tables then stay within two minutes.
 - A cluster that is gone is never pruned, nor what a copy shares with it.

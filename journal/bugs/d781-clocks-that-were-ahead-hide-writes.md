@@ -15,7 +15,7 @@ Clocks that are slow now look the same to a partition, and machines that boot in
 | End the window | The history is whole. And it would be ended again each round, with a new base each time. |
 | A smaller tolerance | Machines whose clocks stay two minutes apart would have no recovery at all, and not one that is two minutes off. |
 | Let commit times fall | An item's later write would be restored without the rest of a transaction that came before it. |
-| Map each second to a timestamp, with the cluster's lead | It would keep those seconds restorable. But every node would have to date by that lead, and all tables would have to share it. Not tried. |
+| Map each second to a timestamp, with the cluster's lead | It would keep those seconds restorable. But every node would have to date by that lead, and all tables would have to share it. It came [later](#restorable-again). |
 
 That left a lead of under 15 minutes, and a window that ended while clocks were ahead. Reading for the second fix found four more:
 
@@ -43,4 +43,19 @@ Control keeps the span of the nodes' clocks in the manifest, and compares each r
 
 The bound of 4 s is the 3 s and the second between two looks. While control is away, reports wait for it, looks are up to 4 s apart, and the agreed date that times the absence may be 5 s off.
 
-**Tests.** `control/backups/shipping_clocks_test.go` writes once a second through stories of wrong clocks, and judges every second that is offered. `TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt` has the partition's part. The script now has a lead of 12 s and a window that ends. Both gave wrong restores before this fix.
+## Restorable again
+
+Refusing is right, but after a lead of 100 days a table had no new restorable time for 100 days, and `restore-all --at latest` went back to before the jump. So if the lead is over an hour, control ends every window, and gives the next ones a *smear*: a timestamp is then halfway between the date and a fixed later one, at which the two meet. It starts above all timestamps, and still tells the date. A restore to a second goes to the second of timestamps that stands for it, which is the same in every table. So transactions stay whole, whatever the clocks do.
+
+| option | why not |
+|---|---|
+| Add a constant to every date | Each second would be exact, but streams' dates would stay ahead for good. |
+| Smear only the tables that lead | A transaction between one of those and another would be cut at two timestamps. |
+| Change the smear within a window | It would save the bases. But each partition takes it up at its own moment, and control would have to track which seconds all had. A window's first command already does that. |
+| A quick tick of all partitions each round, as one restorable second | One second a minute, and a list of them to keep. |
+
+These were reasoned, and only the smear was built. It costs every table a base and a gap until that is made. Changes are thinned by the second of their timestamps, so every other second is rounded down to the one before. And all these tables' streams are dated ahead, by less and less, for twice the lead.
+
+Slow clocks must not begin one, or new writes would be given seconds that have passed. So the clocks must be within 10 s of the agreed date, which no jump moves, and that must not have fallen. A cluster whose clocks were ahead when it first agreed on a date therefore gets no smear, and waits.
+
+**Tests.** `control/backups/shipping_clocks_test.go` writes once a second through stories of wrong clocks, and judges every second that is offered. `TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt` has the partition's part. The script now has a lead of 12 s and a window that ends. Both gave wrong restores before the second fix. It also restores and exports under a smear. The simulation has the partitions' part, but gives control no clocks, so it never smears.

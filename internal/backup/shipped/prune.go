@@ -88,10 +88,11 @@ func (r *Round) shorten(id uint64, was *wire.RecoveryWindow, days uint32, kept, 
 type Sweeper struct {
 	store   *Store
 	emptied map[string]bool // the batches that lie beyond one which another cluster needs
+	readers []Reader        // during this sweep
 }
 
 // NewSweeper returns one that has deleted nothing.
-func (s *Store) NewSweeper() *Sweeper { return &Sweeper{s, map[string]bool{}} }
+func (s *Store) NewSweeper() *Sweeper { return &Sweeper{store: s, emptied: map[string]bool{}} }
 
 // DeleteManifests deletes a line's earlier ones, the oldest first.
 func (s *Store) DeleteManifests(ctx context.Context, line uint64) error {
@@ -106,9 +107,16 @@ func (s *Store) deleteManifests(ctx context.Context, line uint64, keep int) erro
 	return err
 }
 
-// Sweep deletes what a manifest had let go of. Nobody may still be reading by an earlier one of its line.
+// A Reader is a restore that is under way. It needs its base, and the files from that base's round to one by which it had begun.
+type Reader struct {
+	Base  string
+	Round uint64
+}
+
+// Sweep deletes what a manifest had let go of. Nobody but the readers may still be going by an earlier one of its line.
 // It returns the edits that record its progress, also if the store has refused some of the work.
-func (sw *Sweeper) Sweep(ctx context.Context, m *wire.ShippingManifest) (edits []Edit, err error) {
+func (sw *Sweeper) Sweep(ctx context.Context, m *wire.ShippingManifest, readers ...Reader) (edits []Edit, err error) {
+	sw.readers = readers
 	heads, err := sw.store.Heads(ctx)
 	if err != nil {
 		return nil, err
@@ -130,7 +138,8 @@ func (sw *Sweeper) Sweep(ctx context.Context, m *wire.ShippingManifest) (edits [
 	for _, id := range m.Discarded {
 		line, _, _ := originOf(id)
 		inherited := slices.ContainsFunc(m.Ancestors, func(a *wire.Ancestor) bool { return a.Line == line })
-		if (mayPrune[line] || !inherited) && !slices.ContainsFunc(others, func(h *wire.ShippingManifest) bool { return mayNeedBase(h, id) }) {
+		read := slices.ContainsFunc(readers, func(r Reader) bool { return r.Base == id })
+		if (mayPrune[line] || !inherited) && !read && !slices.ContainsFunc(others, func(h *wire.ShippingManifest) bool { return mayNeedBase(h, id) }) {
 			failure := sw.store.archive.DeleteData(ctx, id)
 			gone[id], err = failure == nil, cmp.Or(err, failure)
 		}
@@ -167,6 +176,10 @@ func (sw *Sweeper) sweepLine(ctx context.Context, m *wire.ShippingManifest, othe
 		var needed []rounds
 		for _, h := range others {
 			needed = append(needed, rounds{firstNeeded(h, shelf), sharedRounds(h, line)})
+		}
+		for _, r := range sw.readers {
+			_, first, _ := originOf(r.Base)
+			needed = append(needed, rounds{first, r.Round})
 		}
 		until, unbroken := min(firstNeeded(m, shelf), m.Round, end), true
 		for first := from[shelf] / RoundsInBatch * RoundsInBatch; first+RoundsInBatch <= until; first += RoundsInBatch {

@@ -43,6 +43,9 @@ func (c *SettleLocks) Run(ctx context.Context, cli *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(nodes.running) == 0 {
+		return errors.New("no node is running, and only nodes know of locks. Start them, and run this again")
+	}
 	left, err := c.settle(ctx, nodes.running, orders)
 	if err != nil {
 		return err
@@ -51,6 +54,9 @@ func (c *SettleLocks) Run(ctx context.Context, cli *kong.Context) error {
 		fmt.Fprintf(cli.Stdout, "%016x locks %s %s\n", lock.Attempt, lock.Table, quoteKey(lock.Key))
 	}
 	fmt.Fprintf(cli.Stdout, "%d items wait for --commit or --abort.\n", len(left))
+	if unseen := nodes.checkAllSeen(); unseen != nil { // no failure, since this is run just after nodes have been lost
+		fmt.Fprintf(cli.Stdout, "But %v.\n", unseen)
+	}
 	return nil
 }
 

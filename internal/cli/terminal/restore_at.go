@@ -151,7 +151,7 @@ func latestOfAll(timelines []timeline) (second, error) {
 	return slowest.latest(), nil
 }
 
-// planSecond takes the timelines of one cluster. A table that had yet to be made is left out, and so is one that had ended.
+// planSecond takes the timelines of one cluster. A table that had yet to be made is left out, and so is one that had been deleted.
 func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
 	chosen, missing, ended := map[string]timeline{}, map[string]error{}, map[string]bool{}
 	for _, t := range timelines {
@@ -159,6 +159,8 @@ func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
 		case t.holds(at):
 			chosen[t.TableName] = t // of two, control too takes the later
 		case t.CreationDateTime > float64(at):
+		case t.TurnedOff && t.latest() < at:
+			missing[t.TableName] = fmt.Errorf("its recovery was turned off before %v. Leave it out with --tables, or restore it to an earlier time", at)
 		case t.Ended && t.latest() < at:
 			ended[t.TableName] = true
 		default:
@@ -178,7 +180,7 @@ func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
 	}
 	if names := slices.Sorted(maps.Keys(ended)); len(names) > 0 {
 		plan.answer["LeftOut"] = names
-		fmt.Fprintf(os.Stderr, "These are left out, since their histories end sooner, with their deletion or with recovery being turned off: %s.\n", someOf(names))
+		fmt.Fprintf(os.Stderr, "These are left out, since their histories end sooner, with their deletion: %s.\n", someOf(names))
 	}
 	return plan
 }

@@ -19,12 +19,16 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 	}
 	players, guilds, old := table("players", "ours", 100, 9000), table("guilds", "ours", 500, 8990), ended(table("old", "ours", 100, 200))
 	staging, lost := table("players", "staging", 50, 9050), table("players", "lost", 50, 300)
+	off := old
+	off.TurnedOff = true
 	for _, c := range []struct {
 		at        second
 		timelines []timeline
 		want      string
 	}{
 		{latest, []timeline{players, guilds, old, staging}, "8990 ours [guilds players] lacking []"},
+		{latest, []timeline{players, off}, "9000 ours [players] lacking [old]"},
+		{150, []timeline{players, off}, "150 ours [old players] lacking []"},
 		{latest, []timeline{ended(players), ended(guilds)}, "8990 ours [guilds players] lacking []"},
 		{latest, []timeline{players, table("stuck", "ours", 100, 200)}, "stuck can be restored only up to"},
 		{latest, []timeline{lost, staging}, "9050 staging [players] lacking []"},

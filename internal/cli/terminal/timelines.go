@@ -24,6 +24,7 @@ type timeline struct {
 	Tags             map[string]string `json:",omitempty"`
 	Windows          []window
 	Ended            bool // the table was deleted, or its recovery was turned off
+	TurnedOff        bool // the latter
 	Cluster          string
 	Own              bool // that is the cluster which was asked
 }

@@ -86,11 +86,33 @@ func (c *pastCache) ofOwn(manifest *wire.ShippingManifest) *past {
 // ofOthers returns those of the other clusters that ship to the store, or once did. With archive.ErrDamaged it returns those that can be read.
 func (c *pastCache) ofOthers(ctx context.Context, store *shipped.Store, own *past) ([]*past, error) {
 	found, err, _ := c.reading.Do("", func() (any, error) { return c.read(ctx, store) })
-	return slices.DeleteFunc(slices.Clone(found.([]*past)), func(p *past) bool {
+	others := slices.DeleteFunc(slices.Clone(found.([]*past)), func(p *past) bool {
 		return p.manifest.Line == own.manifest.GetLine() || slices.ContainsFunc(own.manifest.GetAncestors(), func(a *wire.Ancestor) bool {
 			return a.Line == p.manifest.Line && a.Round >= p.manifest.Round
 		})
-	}), err
+	})
+	for i := len(others) - 1; i >= 0; i-- { // the oldest first
+		if p := others[i]; own.hasAllOf(p) || slices.ContainsFunc(others, func(q *past) bool { return q != p && q.hasAllOf(p) }) {
+			others = slices.Delete(others, i, i+1)
+		}
+	}
+	return others, err
+}
+
+// hasAllOf reports whether another line has shipped nothing, and began from a manifest that this one has gone on from. If a catalog is lost
+// just after its founding, no partition knows of its line, which would pass for a second cluster.
+func (p *past) hasAllOf(other *past) bool {
+	ancestors := other.manifest.Ancestors
+	if len(ancestors) == 0 {
+		return false
+	}
+	parent := ancestors[len(ancestors)-1]
+	hasShipped := slices.ContainsFunc(other.manifest.Tables, func(t *wire.ShippedTable) bool {
+		return slices.ContainsFunc(t.Windows, func(w *wire.RecoveryWindow) bool { return w.ElapsedMs > parent.ElapsedMs })
+	})
+	return !hasShipped && (p.manifest.GetLine() == parent.Line || slices.ContainsFunc(p.manifest.GetAncestors(), func(a *wire.Ancestor) bool {
+		return a.Line == parent.Line && a.Round >= parent.Round
+	}))
 }
 
 func (c *pastCache) read(ctx context.Context, store *shipped.Store) (pasts []*past, _ error) {

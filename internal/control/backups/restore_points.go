@@ -58,7 +58,7 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 			for _, t := range p.byName[name] {
 				list.Timelines = append(list.Timelines, &wire.Timeline{
 					Table: name, TableId: t.Table.Id, CreatedMs: t.Table.CreatedMs, Tags: t.Table.Tags, Windows: windowsOf(t),
-					Ended: t.Ending != wire.ShippedTable_NOT_ENDED, Line: p.manifest.Line, Own: p.own,
+					Ended: t.Ending != wire.ShippedTable_NOT_ENDED, TurnedOff: t.Ending == wire.ShippedTable_TURNED_OFF, Line: p.manifest.Line, Own: p.own,
 				})
 			}
 		}
@@ -124,6 +124,9 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 		return nil, err
 	}
 	base, stretch, err := shipped.In(ps.m.store.Archive).Start(ctx, found.table, found.second)
+	if errors.Is(err, archive.ErrDamaged) { // as every file seems to be, in a folder that isn't mounted
+		err = cmp.Or(ps.m.checkMounted(ctx), err)
+	}
 	if err != nil {
 		return nil, storeFailure(err)
 	}

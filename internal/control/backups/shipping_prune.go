@@ -1,9 +1,11 @@
 package backups
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 
@@ -46,13 +48,13 @@ func (q *editQueue) drop(n int) {
 // prune runs until the term ends.
 func (s *Shipper) prune(ctx context.Context) {
 	var aged *wire.ShippingManifest
-	failing := false
+	failing, begun := false, map[archive.Restore]uint64{}
 	for sweeper := s.store.NewSweeper(); wait.For(ctx, pruneRounds*s.every); {
 		latest := s.Manifest()
 		if latest == nil || s.edits.any() { // no round has ended since the last time
 			continue
 		}
-		err := s.pruneOnce(ctx, sweeper, aged, latest)
+		err := s.pruneOnce(ctx, sweeper, aged, latest, begun)
 		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn("old files of point-in-time recovery stay in the store for now", "err", err)
 		}
@@ -60,7 +62,8 @@ func (s *Shipper) prune(ctx context.Context) {
 	}
 }
 
-func (s *Shipper) pruneOnce(ctx context.Context, sweeper *shipped.Sweeper, aged, latest *wire.ShippingManifest) error {
+// pruneOnce keeps, for each restore, the round in which it first saw it.
+func (s *Shipper) pruneOnce(ctx context.Context, sweeper *shipped.Sweeper, aged, latest *wire.ShippingManifest, begun map[archive.Restore]uint64) error {
 	jobs, err := s.m.jobs(ctx) // its commit also shows that any successor will begin from these manifests, or later ones
 	if err != nil {
 		return err
@@ -69,12 +72,21 @@ func (s *Shipper) pruneOnce(ctx context.Context, sweeper *shipped.Sweeper, aged,
 	s.edits.add(expired)
 	undeleted := s.store.DeleteManifests(ctx, latest.Line)
 	restores, err := s.m.liveRestores(ctx, func(r archive.Restore) bool { return shipped.IsBase(r.Backup) })
-	restoring := len(restores) > 0 || slices.ContainsFunc(jobs, func(job *wire.BackupJob) bool {
-		return shipped.IsBase(job.Backup.Id) || job.Stage == wire.BackupJob_EXPORTING
-	})
-	if err == nil && aged != nil && !restoring {
+	for _, job := range jobs {
+		if shipped.IsBase(job.Backup.Id) {
+			restores = append(restores, archive.Restore{Backup: job.Backup.Id, Job: job.Id})
+		}
+	}
+	maps.DeleteFunc(begun, func(r archive.Restore, _ uint64) bool { return !slices.Contains(restores, r) })
+	var readers []shipped.Reader
+	for _, r := range restores {
+		begun[r] = cmp.Or(begun[r], s.Manifest().Round)
+		readers = append(readers, shipped.Reader{Base: r.Backup, Round: begun[r]})
+	}
+	exporting := slices.ContainsFunc(jobs, func(job *wire.BackupJob) bool { return job.Stage == wire.BackupJob_EXPORTING }) // its job names no base
+	if err == nil && aged != nil && !exporting {
 		var swept []shipped.Edit
-		swept, err = sweeper.Sweep(ctx, aged)
+		swept, err = sweeper.Sweep(ctx, aged, readers...)
 		s.edits.add(swept)
 	}
 	return errors.Join(unread, undeleted, err)

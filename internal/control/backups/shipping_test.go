@@ -3,6 +3,7 @@ package backups
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/backup/archive"
 	"heatsink/internal/backup/shipped"
@@ -128,7 +131,7 @@ func TestTheLagStaysWithinARoundAndShowsWhatHoldsItUp(t *testing.T) {
 }
 
 // The rounds are further apart than control allows, so that days pass quickly.
-func TestNothingIsPrunedWhileAnotherClusterRestores(t *testing.T) {
+func TestPruningSparesJustWhatAnotherClustersRestoreNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newShippingCluster(t)
 		c.shipping(5*time.Minute, func(s *Shipper) {
@@ -145,11 +148,18 @@ func TestNothingIsPrunedWhileAnotherClusterRestores(t *testing.T) {
 				}
 				return errors.Join(err, unread)
 			}
+			var later *wire.StoredPart
 			for end := time.Now().Add(40 * time.Hour); time.Now().Before(end); time.Sleep(markEvery) {
+				if time.Until(end) > 34*time.Hour {
+					later = shipped.OpenWindow(s.Manifest().Tables[0]).Last
+				}
 				c.check(c.store.Announce(ctx, archive.Restore{Backup: base.Id, Job: 1}))
 			}
 			if windows := shipped.Windows(s.Manifest().Tables[0]); windows[0].Contains(second) || restore() != nil {
 				t.Fatalf("the window is %v, and a restore to %d finds: %v", windows, second, restore())
+			}
+			if _, err := store.Link(ctx, later); !errors.Is(err, archive.ErrDamaged) {
+				t.Errorf("a later round's files are still there: %v", err)
 			}
 			time.Sleep(4 * time.Hour) // that cluster has died
 			if err := restore(); !errors.Is(err, archive.ErrDamaged) {
@@ -157,4 +167,37 @@ func TestNothingIsPrunedWhileAnotherClusterRestores(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestARestoreFromAStoreThatIsNotMountedCanBeTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5*time.Minute + time.Second)
+			synctest.Wait()
+			s.m.store.Archive = archive.In(new(shippedtest.Memory))
+			if _, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", Latest: true}); status.Code(err) != codes.Unavailable {
+				t.Error(err)
+			}
+		})
+	})
+}
+
+func TestALineThatShippedNothingIsNoSecondCluster(t *testing.T) {
+	store := shipped.In(archive.In(new(shippedtest.Memory)))
+	first := &wire.ShippingManifest{Line: 1, Round: 5, ElapsedMs: 100, Tables: []*wire.ShippedTable{{Table: new(wire.Table), Windows: []*wire.RecoveryWindow{{ElapsedMs: 100}}}}}
+	lost, next, copied := shipped.Follow(first, 2, 6), shipped.Follow(first, 3, 6), shipped.Follow(first, 4, 6)
+	copied.Tables[0].Windows[0].ElapsedMs = 200
+	for i, added := range [][]*wire.ShippingManifest{{first, lost, next}, {copied}} {
+		next.Tables[0].Windows[0].ElapsedMs = 150
+		for _, m := range added {
+			if err := store.PutManifest(t.Context(), m); err != nil {
+				t.Fatal(err)
+			}
+		}
+		others, err := new(pastCache).ofOthers(t.Context(), store, pastOf(nil, true))
+		if err != nil || len(others) != i+1 || slices.ContainsFunc(others, func(p *past) bool { return p.manifest.Line == lost.Line }) {
+			t.Errorf("it finds %d clusters, and not %d: %v", len(others), i+1, err)
+		}
+	}
 }

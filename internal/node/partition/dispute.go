@@ -26,7 +26,7 @@ var disputed = Outcome{Refusal: wire.Refusal_BUSY, Disputed: true}
 
 // BeginDisputes returns the command that disputes some of what Differences has found. No entry since their lists may change those items.
 func BeginDisputes(st *wire.PartitionState, found []*wire.Stretch_Item) *wire.DisputeCommand {
-	cmd, local := &wire.DisputeCommand{Fence: st.Fence, Generation: st.Desc.Generation}, layout{indexes: layoutOf(st).indexes}
+	cmd, local := &wire.DisputeCommand{Fence: st.Fence}, layout{indexes: layoutOf(st).indexes}
 	for _, it := range found {
 		change := &wire.Change{Row: disputedRow}
 		for _, e := range local.removeCopies(it.Place, it.Dispute).Entries {
@@ -67,7 +67,8 @@ func EndDispute(st *wire.PartitionState, at []byte, d *wire.Dispute, node string
 }
 
 func applyDispute(w store.Writer, st *wire.PartitionState, cmd *wire.DisputeCommand) (took bool) {
-	if cmd.Fence != st.Fence || cmd.Generation != st.Desc.Generation {
+	// As for a write, a later generation is no bar. A salvage makes one, and its survivor's copy must not then win unseen.
+	if cmd.Fence != st.Fence || slices.ContainsFunc(cmd.Items, func(it *wire.DisputeCommand_Item) bool { return !st.Desc.Range().Contains(HashAt(it.Place)) }) {
 		return false
 	}
 	for _, it := range cmd.Items {

@@ -39,7 +39,7 @@ func (p *part) applyDisputes(cmd *wire.DisputeCommand) bool {
 func (t *table) choose(key item.Key, node string) {
 	p, at := t.at(hashOf(key)), Place(7, hashOf(key), key)
 	end := EndDispute(p.state, at, DisputeAt(p.disk, at), node)
-	p.applyDisputes(&wire.DisputeCommand{Fence: p.state.Fence, Generation: p.state.Desc.Generation, Items: []*wire.DisputeCommand_Item{end}})
+	p.applyDisputes(&wire.DisputeCommand{Fence: p.state.Fence, Items: []*wire.DisputeCommand_Item{end}})
 }
 
 func (t *table) refusesPage(kind wire.Request_Kind, hash uint64, read *wire.RangeRead) bool {
@@ -175,4 +175,19 @@ func TestOnlyItemsFromBeforeTheLevelMakeAPassOwed(t *testing.T) {
 	expect(t, OwesComparison(old.parts[0].state), false)
 	old.merge(0)
 	expect(t, OwesComparison(old.parts[0].state), true)
+}
+
+func TestADisputeOutlastsASalvageButNotItsItemsLeaving(t *testing.T) {
+	for _, left := range []bool{false, true} {
+		ours, theirs, key := newTable(), newTable(), keyOf(0, 0)
+		ours.do(put(key, padding(1)))
+		found, _ := Differences(map[string]*wire.Stretch{"ours": ours.stretch(wire.CompareCommand_LIST, nil), "theirs": theirs.stretch(wire.CompareCommand_LIST, nil)}, 1)
+		p := ours.parts[0]
+		logged := BeginDisputes(p.state, found)
+		if p.state.Desc.Generation++; left {
+			p.state.Desc.First = hashOf(key) + 1
+		}
+		expect(t, p.applyDisputes(logged), !left)
+		expect(t, DisputeAt(p.disk, Place(7, hashOf(key), key)) != nil, !left)
+	}
 }

@@ -213,7 +213,7 @@ func TestAWindowEndsIfItsHistoryIsNotThePartitions(t *testing.T) {
 		"a dispute that has ended": func(s *shipper) {
 			st, key := s.t.parts[0].state, keyOf(0, 0)
 			ended := &wire.DisputeCommand_Item{Place: Place(7, 0, key), Change: new(wire.Change)}
-			s.t.parts[0].apply(&wire.Command{Kind: &wire.Command_Dispute{Dispute: &wire.DisputeCommand{Fence: st.Fence, Generation: st.Desc.Generation, Items: []*wire.DisputeCommand_Item{ended}}}})
+			s.t.parts[0].apply(&wire.Command{Kind: &wire.Command_Dispute{Dispute: &wire.DisputeCommand{Fence: st.Fence, Items: []*wire.DisputeCommand_Item{ended}}}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

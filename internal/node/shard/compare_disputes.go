@@ -97,7 +97,7 @@ func (s *Shard) ChooseCopies(now time.Duration, choices []*wire.Choice) (left []
 		}
 		if end := partition.EndDispute(st, place, dispute, choice.Node); end != nil && bytes < maxEntryBytes { // or else the next call comes to it
 			if commands[g] == nil {
-				commands[g], leaders = &wire.DisputeCommand{Fence: st.Fence, Generation: st.Desc.Generation}, append(leaders, g)
+				commands[g], leaders = &wire.DisputeCommand{Fence: st.Fence}, append(leaders, g)
 			}
 			commands[g].Items, bytes = append(commands[g].Items, end), bytes+end.SizeVT()
 		}

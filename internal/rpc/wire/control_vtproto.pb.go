@@ -979,6 +979,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.TableId = m.TableId
 	r.CreatedMs = m.CreatedMs
 	r.Ended = m.Ended
+	r.TurnedOff = m.TurnedOff
 	r.Line = m.Line
 	r.Own = m.Own
 	if rhs := m.Windows; rhs != nil {
@@ -2985,6 +2986,9 @@ func (this *Timeline) EqualVT(that *Timeline) bool {
 		return false
 	}
 	if this.Own != that.Own {
+		return false
+	}
+	if this.TurnedOff != that.TurnedOff {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6666,6 +6670,18 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TurnedOff {
+		i--
+		if m.TurnedOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Own {
 		i--
 		if m.Own {
@@ -9389,6 +9405,9 @@ func (m *Timeline) SizeVT() (n int) {
 	}
 	if m.Own {
 		n += 2
+	}
+	if m.TurnedOff {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17597,6 +17616,26 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Own = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnedOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TurnedOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

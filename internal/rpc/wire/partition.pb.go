@@ -2488,7 +2488,6 @@ func (x *Change) GetPatches() []byte {
 type DisputeCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fence         uint64                 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Items         []*DisputeCommand_Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2527,13 +2526,6 @@ func (*DisputeCommand) Descriptor() ([]byte, []int) {
 func (x *DisputeCommand) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
-	}
-	return 0
-}
-
-func (x *DisputeCommand) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
 	}
 	return 0
 }
@@ -3714,17 +3706,14 @@ const file_partition_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\x12@\n" +
 	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\x12\x18\n" +
 	"\arecords\x18\x06 \x01(\rR\arecords\x12\x18\n" +
-	"\apatches\x18\a \x01(\fR\apatches\"\xf9\x01\n" +
+	"\apatches\x18\a \x01(\fR\apatches\"\xdf\x01\n" +
 	"\x0eDisputeCommand\x12\x14\n" +
-	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x126\n" +
+	"\x05fence\x18\x01 \x01(\x04R\x05fence\x126\n" +
 	"\x05items\x18\x03 \x03(\v2 .heatsink.v1.DisputeCommand.ItemR\x05items\x1ay\n" +
 	"\x04Item\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\fR\x05place\x12+\n" +
 	"\x06change\x18\x02 \x01(\v2\x13.heatsink.v1.ChangeR\x06change\x12.\n" +
-	"\adispute\x18\x03 \x01(\v2\x14.heatsink.v1.DisputeR\adispute\"w\n" +
+	"\adispute\x18\x03 \x01(\v2\x14.heatsink.v1.DisputeR\adisputeJ\x04\b\x02\x10\x03\"w\n" +
 	"\fSplitCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -978,7 +978,6 @@ func (m *DisputeCommand) CloneVT() *DisputeCommand {
 	}
 	r := new(DisputeCommand)
 	r.Fence = m.Fence
-	r.Generation = m.Generation
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*DisputeCommand_Item, len(rhs))
 		for k, v := range rhs {
@@ -2934,9 +2933,6 @@ func (this *DisputeCommand) EqualVT(that *DisputeCommand) bool {
 		return false
 	}
 	if this.Fence != that.Fence {
-		return false
-	}
-	if this.Generation != that.Generation {
 		return false
 	}
 	if len(this.Items) != len(that.Items) {
@@ -5907,11 +5903,6 @@ func (m *DisputeCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.Fence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
 		i--
@@ -7613,9 +7604,6 @@ func (m *DisputeCommand) SizeVT() (n int) {
 	_ = l
 	if m.Fence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
-	}
-	if m.Generation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if len(m.Items) > 0 {
 		for _, e := range m.Items {
@@ -13945,25 +13933,6 @@ func (m *DisputeCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21581,25 +21550,6 @@ func (m *DisputeCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
