@@ -102,6 +102,7 @@ wrong answers don't suffer from that. Latencies do.
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [restored-tables](restored-tables.md): request IDs that travel with their items, and one rule for a table that lacks some (K19, D280, H87, H184)
 - [restores-to-a-time](restores-to-a-time.md): changes that are folded in as a base is loaded, request IDs in the history, and which table a name means
+- [following](following.md): a live move and a standby, and a fence at the leaders (D391)
 - [exports-and-imports](exports-and-imports.md): both as folds, with their progress in the store
 - [backup-writers](backup-writers.md): who may write and delete in a store that a copy of the cluster shares (K12, D341)
 - [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions

@@ -35,7 +35,9 @@ For the third, each key is written once. The reading that checks the lines also 
 | Waiting 15 minutes at the end | It slows every resumed import, and doesn't stop a run that wakes. |
 | Leaders serve only the latest run's writes | It needs no clocks, and covers the limit below. But it needs a new setting on every partition, a field in every write, and a wait until all have it. Following a source's stream will probably need it. |
 
-**What it relies on.** The clocks of two runs' machines agree to within a few minutes. And a copy's source isn't written to between its runs: an item that has left it isn't sent again, so a held write of that item could still land. Verifying catches any such write that has landed by then.
+The lease has since been replaced by that last option: see [following](following.md#the-fence).
+
+**What it relied on.** The clocks of two runs' machines agree to within a few minutes. And a copy's source isn't written to between its runs: an item that has left it isn't sent again, so a held write of that item could still land. Verifying catches any such write that has landed by then.
 
 ## Beside release 0.4
 

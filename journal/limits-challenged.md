@@ -17,7 +17,7 @@ It looked for a design that ends the case with bounded memory, no reliance on wa
 | [K22](#k22) | stands | items can be skipped too |
 | [D104](#d104) | stands, as a difference from DynamoDB | simpler advice |
 | [K13](#k13) | stands, as a limit by choice | the manual says that the last copy can go after the disks have |
-| [D391](#d391) | a limit by choice | a source can lose items with no writer |
+| [D391](#d391) | a limit by choice, and [since fixed](following.md#the-fence) | a source can lose items with no writer |
 
 ## K8
 

@@ -60,7 +60,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 [Each was judged](limits-challenged.md) to break no promise, and each has a design.
 
 - K13: a node deletes its old copy of a split that it missed, even after the other two disks have gone. It needs an owner for leftover data.
-- D391: a stopped copy's held write of an item that has since left its source. It needs a fence at the leaders, as following a source's stream will.
+- [Following](following.md#what-is-left) has not met DynamoDB, a real distance between regions, or more than a few hundred tables. Every idle shard is polled twice a second.
 - K21: a token that is reused in another table. It needs a table for tokens.
 - `salvage --keep` can't keep a write that rests on an entry which the salvage voids. It lists those as `Unkeepable`. The converse, that a voided write takes effect, was only reasoned.
 

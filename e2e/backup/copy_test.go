@@ -183,22 +183,16 @@ func TestACopyFailsIfItsSourceHasChanged(t *testing.T) {
 	sameItems(t, to.scan("scores"), from.scan("scores"))
 }
 
-func TestACopyThatGoesOnOverwritesNothingThatWasWrittenMeanwhile(t *testing.T) {
+func TestATableRefusesTheApplicationsWritesUntilItsCopyHasEnded(t *testing.T) {
 	t.Parallel()
 	from, to := twoSites(t)
 	from.createTable("scores", 2)
-	from.fill("scores", padded(600))
+	want := from.fill("scores", padded(600))
 	to.killImport(from, "scores")
-	copied := to.scan("scores")
-	var early []attributes // the application has moved in too soon
-	for key, item := range from.scan("scores") {
-		if copied[key] == nil {
-			early = append(early, attributes{"pk": item["pk"], "sk": item["sk"]})
-		}
-	}
-	maps.Copy(copied, to.fill("scores", early))
-	to.wantImport(from, false, "stop whatever writes to it")
-	sameItems(t, to.scan("scores"), copied)
+	to.fails("ServiceUnavailable")(nil, to.pay("scores", "too early"))
+	to.wantImport(from, true, "verified 600 items")
+	sameItems(t, to.scan("scores"), want)
+	check(t, to.pay("scores", "in time"))
 }
 
 func TestACopyLeavesAnEmptyTableThatItDidNotCreateAsItIs(t *testing.T) {

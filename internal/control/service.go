@@ -384,7 +384,9 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 }
 
 func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wire.AccessKey, error) {
-	key.Id, key.Secret = secrets.NewAccessKey()
+	if key.Id == "" && key.Secret == "" {
+		key.Id, key.Secret = secrets.NewAccessKey()
+	}
 	key.CreatedMs = s.time.date()
 	origin := client.OriginOf(ctx)
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.AccessKey, error) {

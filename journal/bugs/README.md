@@ -305,7 +305,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [K22](k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | a limit |
 | [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | a limit |
 | [D390](d390-clones-share-request-ids.md) | copies of one client process share request IDs, so their equal writes count as one | a limit |
-| [D391](d391-a-copy-whose-source-loses-an-item.md) | a stopped copy can add an item that has left its source | a limit |
+| [D391](d391-a-copy-whose-source-loses-an-item.md) | a stopped copy can add an item that has left its source | fixed |
 | [D401](d401-an-overtaken-copy-says-delete.md) | an overtaken copy told its operator to delete a table that was in use | fixed |
 | [D402](d402-any-answer-ends-a-scan.md) | a copy took any answer with status 200 for the end of its source | fixed |
 | [D122](d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |

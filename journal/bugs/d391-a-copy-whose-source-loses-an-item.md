@@ -6,6 +6,8 @@
 
 If it lands before the copy is verified, the command fails and says to start again. Afterwards it can only fill an empty key, since each write is conditional.
 
-**It is a limit**, and not fixed, though it could be. A copy needs a source that isn't written to, and a change that follows the verifying scan is missed in any case. [The challenge](../limits-challenged.md#d391) has the fixes and their costs.
+**It was a limit** at first. A copy needs a source that isn't written to, and a change that follows the verifying scan is missed in any case. [The challenge](../limits-challenged.md#d391) has the fixes and their costs.
 
-**Test.** `TestAHeldWriteOfAnItemThatLeftTheSourceCanOnlyFillAnEmptyKey`.
+**Fixed** by [the fence at the leaders](../following.md#the-fence), which following a stream needed anyway.
+
+**Test.** `TestAHeldWriteOfAnItemThatLeftTheSourceNeverLands`.

@@ -86,24 +86,16 @@ type Request struct {
 	ID     []byte // a write's request ID, if any
 	Body   []byte
 	Timed  bool // ask for a Server-Timing header
-	Lease  Lease
+	Fence  Fence
 
 	// If SDKAttempt isn't zero, the ID is sent as an AWS SDK's own, with this count of its attempts.
 	SDKAttempt int
 }
 
-// A Lease confines a write to one table, and to a time. The zero Lease confines nothing.
-type Lease struct {
-	TableID string    // routers reject the write for any other table, such as a later one of the same name
-	Until   time.Time // no attempt is signed after it, however long the process has been paused
-}
-
-// ErrLeaseEnded is for an attempt that was not sent.
-var ErrLeaseEnded = errors.New("the write's lease has ended")
-
-// endedBy goes by both clocks, since the monotonic one stands still in a machine that sleeps.
-func (l Lease) endedBy(now time.Time) bool {
-	return !l.Until.IsZero() && (now.After(l.Until) || now.Round(0).After(l.Until))
+// A Fence confines a write to one run of one table's import. The zero Fence is an application's.
+type Fence struct {
+	TableID  string // routers reject the write for any other table, such as a later one of the same name
+	Importer string // leaders refuse it unless this is their table's wire.ImportFence, in hex
 }
 
 // Send makes one attempt.
@@ -111,10 +103,6 @@ func (c *Client) Send(r Request, answer *Answer) { c.send(r, answer, itemTimeout
 
 func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 	now := time.Now()
-	if r.Lease.endedBy(now) {
-		answer.Outcome, answer.failure = Unsent, ErrLeaseEnded
-		return
-	}
 	router := c.routers[r.Router%len(c.routers)]
 	req := fasthttp.AcquireRequest()
 	defer fasthttp.ReleaseRequest(req)
@@ -133,7 +121,7 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 	if r.SDKAttempt > 0 {
 		c.signer.SignAsSDK(&req.Header, host, r.Target, string(r.ID), r.SDKAttempt, r.Body, now)
 	} else {
-		c.signer.SignWriteTo(&req.Header, host, r.Target, string(r.ID), r.Lease.TableID, r.Body, now)
+		c.signer.SignWriteTo(&req.Header, host, r.Target, string(r.ID), r.Fence.TableID, r.Fence.Importer, r.Body, now)
 	}
 
 	answer.Outcome = NoAnswer
@@ -161,11 +149,11 @@ func (c *Client) Insist(ctx context.Context, target string, in, out any) error {
 
 // CallAs is Call under the given request ID, for a caller that may repeat the call.
 func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) error {
-	return c.CallUnder(ctx, Lease{}, id, target, in, out)
+	return c.CallUnder(ctx, Fence{}, id, target, in, out)
 }
 
-// CallUnder is CallAs for a write that has a lease. It gives up with ErrLeaseEnded.
-func (c *Client) CallUnder(ctx context.Context, lease Lease, id, target string, in, out any) error {
+// CallUnder is CallAs for a write that has a fence.
+func (c *Client) CallUnder(ctx context.Context, fence Fence, id, target string, in, out any) error {
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
@@ -182,10 +170,8 @@ func (c *Client) CallUnder(ctx context.Context, lease Lease, id, target string, 
 		}
 		router = c.nextRouter(router, failed)
 		began := time.Now()
-		c.send(Request{Router: router, Target: target, ID: []byte(id), Body: body, Lease: lease}, &answer, timeout)
-		if answer.Outcome == Unsent {
-			return answer.failure
-		} else if answer.fromBalancer() {
+		c.send(Request{Router: router, Target: target, ID: []byte(id), Body: body, Fence: fence}, &answer, timeout)
+		if answer.fromBalancer() {
 			answer.Outcome = NoAnswer
 		}
 		if failed[router] = !answer.Outcome.OverLimit(); answer.Outcome != NoAnswer {

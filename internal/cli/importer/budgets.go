@@ -19,6 +19,7 @@ const reads, writes = 0, 1
 type billing struct {
 	OnDemand bool
 	Units    units
+	Warm     units // only in a change, and zero unless it is to be raised
 }
 
 const noLimit = -1
@@ -32,9 +33,9 @@ type budgets struct {
 
 func (b budgets) billing() billing {
 	if t := b.ProvisionedThroughput; t.ReadCapacityUnits > 0 {
-		return billing{false, units{t.ReadCapacityUnits, t.WriteCapacityUnits}}
+		return billing{Units: units{t.ReadCapacityUnits, t.WriteCapacityUnits}}
 	}
-	return billing{true, units{cmp.Or(b.OnDemandThroughput.MaxReadRequestUnits, noLimit), cmp.Or(b.OnDemandThroughput.MaxWriteRequestUnits, noLimit)}}
+	return billing{OnDemand: true, Units: units{cmp.Or(b.OnDemandThroughput.MaxReadRequestUnits, noLimit), cmp.Or(b.OnDemandThroughput.MaxWriteRequestUnits, noLimit)}}
 }
 
 // warm is what can be served at once. For DynamoDB that is the most that the table has ever needed, or been given.
@@ -79,6 +80,9 @@ func (b billing) request(table string) object {
 
 // throughput adds the budgets to what a request says of a table or of a global index.
 func (b billing) throughput(in object) object {
+	if b.Warm != (units{}) {
+		in["WarmThroughput"] = object{"ReadUnitsPerSecond": b.Warm[reads], "WriteUnitsPerSecond": b.Warm[writes]}
+	}
 	if b.OnDemand {
 		in["OnDemandThroughput"] = object{"MaxReadRequestUnits": b.Units[reads], "MaxWriteRequestUnits": b.Units[writes]}
 	} else {
@@ -99,6 +103,7 @@ func budgetToFill(total, most int64) int64 { return min(2*min(total, 1000)+total
 type budgeted struct {
 	source, now budgets
 	fills       []int64 // the write budgets that the import's runs have asked for
+	follows     bool    // the source may have grown since, so a budget below its own is raised too
 	set         func(context.Context, billing) (budgets, error)
 }
 
@@ -113,6 +118,7 @@ func (b *budgeted) least(side int) int64 {
 func (b *budgeted) isOurs(side int) bool {
 	own, now := b.source.billing(), b.now.billing()
 	return now.OnDemand == own.OnDemand && (now.Units[side] == own.Units[side] || now.Units[side] == b.least(side) ||
+		b.follows && now.Units[side] != noLimit && now.Units[side] < own.Units[side] ||
 		slices.ContainsFunc(b.fills, func(fill int64) bool { return now.Units[side] == forFilling(fill)[side] }))
 }
 
@@ -142,6 +148,16 @@ func (b *budgeted) raise(ctx context.Context, to units) error {
 	})
 }
 
+// warmUp keeps an on-demand table ready for what its source has come to serve. Only a limit could otherwise make sure of that.
+func (b *budgeted) warmUp(ctx context.Context) (err error) {
+	wanted, there, here := b.now.billing(), b.source.warm(), b.now.warm()
+	wanted.Warm = units{max(there[reads], here[reads]), max(there[writes], here[writes])}
+	if b.follows && wanted.OnDemand && b.source.billing().OnDemand && wanted.Warm != here && wanted.Units == (units{noLimit, noLimit}) {
+		b.now, err = b.set(ctx, wanted)
+	}
+	return err
+}
+
 func (b *budgeted) settle(ctx context.Context) error {
 	own := b.source.billing().Units
 	err := b.change(ctx, func(side int, now int64) int64 {
@@ -154,6 +170,8 @@ func (b *budgeted) settle(ctx context.Context) error {
 		err = b.change(ctx, func(side int, _ int64) int64 { return own[side] })
 	}
 	if err != nil {
+		return err
+	} else if err := b.warmUp(ctx); err != nil {
 		return err
 	}
 	return b.raise(ctx, units{})

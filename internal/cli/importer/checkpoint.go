@@ -18,7 +18,10 @@ type checkpoint struct {
 	Run             string // the key of its tag
 
 	Done    spans    `json:",omitempty"` // of an export: the positions of the items that are done with
-	Cursors []cursor `json:",omitempty"` // of a copy
+	Cursors []cursor `json:",omitempty"` // of a copy, or of a follower's pass
+
+	Pass   pass      `json:",omitempty"`
+	Stream *position `json:",omitempty"`
 
 	Items, Expiring int64 // see Outcome
 	Finished        bool  // nothing was left but to remove the tags

@@ -3,12 +3,8 @@ package importer
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"testing"
-	"time"
-
-	"heatsink/internal/cli/client"
 )
 
 // wantNoneLands has the application delete every item, and a router then serve the writes that it held.
@@ -70,7 +66,7 @@ func TestARunThatWakesAfterAnotherHasEndedTheImportWritesNothing(t *testing.T) {
 		loadWhole(t, f, dir, t.TempDir(), 10)
 		clear(f.table.items)
 		f.minute += 60
-		return client.ErrLeaseEnded
+		return nil
 	}
 	if _, err := load(t, f, dir, t.TempDir()); !errors.Is(err, errTakenOver) || len(f.table.items) > 0 {
 		t.Errorf("it wrote %d items, and ended with %v", len(f.table.items), err)
@@ -94,17 +90,20 @@ func TestARunThatBeginsAsAnotherEndsWritesNothing(t *testing.T) {
 	}
 }
 
-func TestARunDoesNotReportSuccessIfAnotherBeganAsItEnded(t *testing.T) {
+func TestARunThatWasWritingAsAnotherEndedIsShutOut(t *testing.T) {
 	dir, _ := writeExport(t, 10)
 	f := new(fakeCluster)
+	var held []fakeCall
 	f.before = func(c fakeCall) error {
 		if c.name == "UntagResource" {
-			loadUntilKilled(t, f, dir, t.TempDir(), 0)
+			f.minute += 60
+			held = loadUntilKilled(t, f, dir, t.TempDir(), 0)
 		}
 		return nil
 	}
 	_, err := load(t, f, dir, t.TempDir())
-	wantError(t, err, "another run of this import has just begun")
+	check(t, err)
+	wantNoneLands(t, f, held)
 }
 
 func TestEveryRunSendsTheSameBatchesUnderTheSameIDs(t *testing.T) {
@@ -126,13 +125,17 @@ func TestEveryRunSendsTheSameBatchesUnderTheSameIDs(t *testing.T) {
 	}
 }
 
-func TestALeaseNamesItsTableAndEnds(t *testing.T) {
-	f := new(fakeCluster)
-	f.create(description{})
-	c := &claim{to: f, tableID: "a", source: "source", run: "run"}
-	maps.Copy(f.table.tags, map[string]string{"source": "", "run": ""})
-	if lease, err := c.lease(t.Context(), time.Now()); err != nil || lease.TableID != "a" || lease.Until.IsZero() || time.Until(lease.Until) > leaseTime {
-		t.Errorf("the lease is %+v: %v", lease, err)
+func TestARunThatIsKilledAsItTakesOverKeepsTheCheckpoint(t *testing.T) {
+	dir, _ := writeExport(t, 2*windowItems)
+	f, folder := new(fakeCluster), t.TempDir()
+	loadOnly(t, f, dir, folder, 0, windowItems)
+	f.killAt("UntagResource")
+	if _, err := load(t, f, dir, folder); !errors.Is(err, errKilled) {
+		t.Fatal(err)
+	}
+	f.setBefore(nil)
+	if im, err := load(t, f, dir, folder); err != nil || im.Skipped.Load() != windowItems {
+		t.Errorf("it went on after %d items: %v", im.Skipped.Load(), err)
 	}
 }
 

@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	tablesAtOnce = 4
-	segments     = 16 // of a table that has more than one page
-	putsAtOnce   = 32 // in each segment
+	tablesAtOnce  = 4
+	changesAtOnce = 128 // tables whose settings are read or changed
+	segments      = 16  // of a table that has more than one page
+	putsAtOnce    = 32  // in each segment
 	// firstContact is how long a wrong endpoint is taken for one that is about to come back.
 	firstContact = 5 * time.Second
 )
@@ -45,6 +46,7 @@ type Copy struct {
 func (c *Copy) source() Caller { return insistent{c.From, &c.SourceRefusals} }
 
 // Survey plans copies of the source's tables, or of all of them if none is named. It changes nothing.
+// A table that it fails for has a nil plan.
 func (c *Copy) Survey(ctx context.Context, names []string) (_ []*Plan, err error) {
 	first, cancel := context.WithTimeout(ctx, firstContact)
 	defer cancel()
@@ -61,16 +63,16 @@ func (c *Copy) Survey(ctx context.Context, names []string) (_ []*Plan, err error
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	plans := make([]*Plan, len(names))
-	return plans, eachTable(names, func(i int) (err error) {
+	return plans, eachTable(names, changesAtOnce, func(i int) (err error) {
 		plans[i], err = survey(ctx, c.source(), names[i])
 		return err
 	})
 }
 
 // eachTable works on a few at once. One's failure doesn't stop the others.
-func eachTable(names []string, work func(i int) error) error {
+func eachTable(names []string, atOnce int, work func(i int) error) error {
 	var all errgroup.Group
-	all.SetLimit(tablesAtOnce)
+	all.SetLimit(atOnce)
 	failures := make([]error, len(names))
 	for i, name := range names {
 		all.Go(func() error {
@@ -93,7 +95,7 @@ func (c *Copy) Run(ctx context.Context, plans []*Plan, finished func(Outcome)) e
 	for i, p := range plans {
 		names[i] = p.Name
 	}
-	refused := eachTable(names, func(i int) error {
+	refused := eachTable(names, tablesAtOnce, func(i int) error {
 		t := c.of(plans[i])
 		err := t.find(ctx)
 		if err == nil {
@@ -109,11 +111,11 @@ func (c *Copy) Run(ctx context.Context, plans []*Plan, finished func(Outcome)) e
 	for _, t := range copies {
 		names = append(names, t.Name)
 	}
-	if err := eachTable(names, func(i int) error { return copies[i].create(ctx) }); err != nil {
+	if err := eachTable(names, tablesAtOnce, func(i int) error { return copies[i].create(ctx) }); err != nil {
 		return errors.Join(refused, err)
 	}
 	var reporting sync.Mutex
-	return errors.Join(refused, eachTable(names, func(i int) error {
+	return errors.Join(refused, eachTable(names, tablesAtOnce, func(i int) error {
 		if err := copies[i].run(ctx); err != nil {
 			return err
 		}
@@ -132,15 +134,20 @@ type tableCopy struct {
 }
 
 func (c *Copy) of(p *Plan) *tableCopy {
+	return &tableCopy{Copy: c, destination: &destination{
+		Plan: p, to: insistentTarget{c.To, &c.Refusals}, digest: "table-" + c.identify(p),
+		checkpointPath: func(tableID, _ string) string { return filepath.Join(c.Checkpoints, url.PathEscape(tableID)+".json") },
+	}}
+}
+
+// identify tells a source's table from all others, and from earlier ones of its name.
+func (c *Copy) identify(p *Plan) string {
 	d := p.description
 	identity := []string{d.TableID, d.TableArn}
 	if d.TableID == "" { // the protocol doesn't require one
 		identity = append(identity, c.Endpoint, string(d.CreationDateTime))
 	}
-	return &tableCopy{Copy: c, destination: &destination{
-		Plan: p, to: insistentTarget{c.To, &c.Refusals}, digest: fmt.Sprintf("table-%x", sha256.Sum256(fmt.Appendf(nil, "%q", identity))),
-		checkpointPath: func(tableID string) string { return filepath.Join(c.Checkpoints, url.PathEscape(tableID)+".json") },
-	}}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", identity)))
 }
 
 func (t *tableCopy) run(ctx context.Context) error {

@@ -51,7 +51,7 @@ func TestASurveyNamesAllThatCannotBeCarriedOver(t *testing.T) {
 			t.Errorf("nothing is said of %q in %q", want, table.Lost)
 		}
 	}
-	if d := table.description; len(table.Lost) != 7 || len(table.tags) != 1 || len(d.normal().AttributeDefinitions) != 1 || d.billing() != (billing{true, units{noLimit, noLimit}}) {
+	if d := table.description; len(table.Lost) != 7 || len(table.tags) != 1 || len(d.normal().AttributeDefinitions) != 1 || d.billing() != (billing{OnDemand: true, Units: units{noLimit, noLimit}}) {
 		t.Errorf("it would make %+v", table)
 	}
 }

@@ -33,11 +33,16 @@ type description struct {
 	BillingModeSummary             struct{ BillingMode string }
 	GlobalSecondaryIndexes         []globalIndex
 
-	// Heatsink has none of these.
+	LatestStreamArn string
+
+	// A copy has none of these.
 	Replicas            []struct{}
-	StreamSpecification struct{ StreamEnabled bool }
-	SSEDescription      struct{ Status string }
-	TableClassSummary   struct{ TableClass string }
+	StreamSpecification struct {
+		StreamEnabled  bool
+		StreamViewType string
+	}
+	SSEDescription    struct{ Status string }
+	TableClassSummary struct{ TableClass string }
 }
 
 // A schema is what can't change once a table has been made.

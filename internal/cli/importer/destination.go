@@ -19,13 +19,15 @@ import (
 // The steps are find, create, begin, whatever writes the items through the claim, and finish.
 type destination struct {
 	*Plan
-	to             Target // whose calls are insistent
-	digest         string // of the source
-	checkpointPath func(tableID string) string
+	to             Target                           // whose calls are insistent
+	digest         string                           // of the source
+	checkpointPath func(tableID, run string) string // the run is empty for that of an import which has ended
+	follows        bool                             // its source is in use
 
 	stage     stage
-	table     description // as it was last seen
-	sourceTag string      // its key
+	table     description       // as it was last seen
+	marks     map[string]string // its tags, as find saw them
+	sourceTag string            // its key
 	saved     checkpoint
 	claim     *claim
 	fill      int64    // the write budget until the end
@@ -50,16 +52,15 @@ func (d *destination) find(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
-	tags, err := listTags(ctx, d.to, d.table.TableArn)
-	if err != nil {
+	if d.marks, err = listTags(ctx, d.to, d.table.TableArn); err != nil {
 		return err
 	}
-	if d.saved, err = readCheckpoint(d.checkpointPath(d.table.TableID)); err != nil {
+	if d.saved, err = readCheckpoint(d.checkpointPath(d.table.TableID, "")); err != nil {
 		return err
 	}
-	switch sources := withPrefix(tags, wire.ImportSourceTag); {
-	case len(sources) > 0 && tags[sources[0]] != d.digest:
-		return errors.New("this cluster's table of that name has an unfinished import from another source: finish that one, or delete the table")
+	switch sources := withPrefix(d.marks, wire.ImportSourceTag); {
+	case len(sources) > 0 && d.marks[sources[0]] != d.digest:
+		return errors.New("this cluster's table of that name has an unfinished import from another source, or one that differs in --follow: finish that one, or delete the table")
 	case len(sources) > 0:
 		d.stage, d.sourceTag = begun, sources[0]
 	case d.saved.Finished && d.saved.TableID == d.table.TableID && d.saved.Source == d.digest:
@@ -92,27 +93,57 @@ func (d *destination) create(ctx context.Context) error {
 	return nil
 }
 
-// begin claims the table, and raises its budgets. It leaves in saved what needn't be written again.
-func (d *destination) begin(ctx context.Context, fill int64) (err error) {
-	if err := d.refresh(ctx); err != nil {
+// begin claims the table, and raises its budgets.
+func (d *destination) begin(ctx context.Context, fill int64) error {
+	if err := d.takeOver(ctx, fill); err != nil {
 		return err
 	}
-	if d.claim, err = takeOver(ctx, d.to, d.table, d.sourceTag, fill); err != nil {
-		return err
-	}
-	if d.saved, err = readCheckpoint(d.checkpointPath(d.table.TableID)); err != nil {
-		return err
-	} else if d.saved.TableID != d.table.TableID || d.saved.Run != d.claim.earlier {
-		d.saved = checkpoint{TableID: d.table.TableID, Source: d.digest}
-	}
-	d.fill, d.saved.Run, d.saved.Finished = fill, d.claim.run, false
-	if err := errors.Join(d.save(), d.refresh(ctx)); err != nil {
-		return err
-	}
+	return d.raise(ctx, fill)
+}
+
+func (d *destination) raise(ctx context.Context, fill int64) error {
+	d.fill = fill
 	return d.budgets().raise(ctx, forFilling(fill))
 }
 
-func (d *destination) save() error { return d.saved.write(d.checkpointPath(d.table.TableID)) }
+// takeOver claims the table for a run that may raise it to these write budgets. It leaves in saved what needn't be written again.
+// The earlier runs' tags go last, so a kill at any step leaves a checkpoint whose tag is there.
+func (d *destination) takeOver(ctx context.Context, fills ...int64) (err error) {
+	if err := d.refresh(ctx); err != nil {
+		return err
+	}
+	if d.claim, err = stake(ctx, d.to, d.table, d.sourceTag, fills); err != nil {
+		return err
+	}
+	if err := d.refresh(ctx); err != nil { // after which no earlier run can write
+		return err
+	}
+	if d.saved, err = d.checkpointOf(d.claim.earlier); err != nil {
+		return err
+	}
+	d.saved.Run, d.saved.Finished = d.claim.run, false
+	if err := d.save(); err != nil {
+		return err
+	}
+	if err := d.claim.untag(ctx, d.claim.earlier...); err != nil {
+		return err
+	}
+	return d.refresh(ctx)
+}
+
+// checkpointOf returns that of one of the runs whose tags the table has, or else a new one. While a run's tag is there, no later run has written.
+func (d *destination) checkpointOf(runs []string) (checkpoint, error) {
+	for _, run := range runs {
+		if saved, err := readCheckpoint(d.checkpointPath(d.table.TableID, run)); err != nil || saved.TableID == d.table.TableID && saved.Run == run {
+			return saved, err
+		}
+	}
+	return checkpoint{TableID: d.table.TableID, Source: d.digest}, nil
+}
+
+func (d *destination) save() error {
+	return d.saved.write(d.checkpointPath(d.saved.TableID, d.saved.Run))
+}
 
 // requestID is the same in every run, and no other table's.
 func (d *destination) requestID() string { return "import/" + d.table.TableID }
@@ -130,7 +161,7 @@ func (d *destination) refresh(ctx context.Context) error {
 
 // change makes a call that changes the table, if that is still this run's.
 func (d *destination) change(ctx context.Context, name string, in object) error {
-	if _, err := d.claim.lease(ctx, time.Now()); err != nil {
+	if err := d.claim.check(ctx, time.Now()); err != nil {
 		return err
 	}
 	if err := call(ctx, d.to, name, in, nil); err != nil {
@@ -140,22 +171,34 @@ func (d *destination) change(ctx context.Context, name string, in object) error 
 }
 
 func (d *destination) budgets() *budgeted {
-	return &budgeted{d.description.budgets, d.table.budgets, d.claim.fills, func(ctx context.Context, b billing) (budgets, error) {
+	return &budgeted{d.description.budgets, d.table.budgets, d.claim.fills, d.follows, func(ctx context.Context, b billing) (budgets, error) {
 		err := d.change(ctx, "UpdateTable", b.request(d.Name))
 		return d.table.budgets, err
 	}}
 }
 
-// finish gives a full table the rest of its plan, and ends the import. Expiry comes last, so that nothing is deleted before it has been verified.
 func (d *destination) finish(ctx context.Context) error {
+	if err := d.equip(ctx); err != nil {
+		return err
+	}
+	return d.end(ctx)
+}
+
+// equip gives a full table the rest of its plan. Its items don't expire until the import has ended.
+func (d *destination) equip(ctx context.Context) error {
 	settle := func(ctx context.Context) error { return d.budgets().settle(ctx) }
 	for _, step := range []func(context.Context) error{d.refresh, settle, d.addIndexes, d.addTags, d.protect, d.startExpiry} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// end opens the table to applications.
+func (d *destination) end(ctx context.Context) error {
 	d.saved.Finished = true
-	if err := d.save(); err != nil {
+	if err := d.saved.write(d.checkpointPath(d.table.TableID, "")); err != nil {
 		return err
 	}
 	if err := d.claim.release(ctx); err != nil {
@@ -194,13 +237,18 @@ func (d *destination) protect(ctx context.Context) error {
 }
 
 func (d *destination) startExpiry(ctx context.Context) error {
-	if d.expiresBy == "" {
+	if d.expiresBy == "" && !d.follows {
 		return nil
 	}
+	set := func(attribute string, enabled bool) error {
+		return d.change(ctx, "UpdateTimeToLive", object{"TableName": d.Name, "TimeToLiveSpecification": object{"AttributeName": attribute, "Enabled": enabled}})
+	}
 	attribute, err := timeToLive(ctx, d.to, d.Name)
-	if err == nil && attribute != d.expiresBy {
-		on := object{"AttributeName": d.expiresBy, "Enabled": true}
-		err = d.change(ctx, "UpdateTimeToLive", object{"TableName": d.Name, "TimeToLiveSpecification": on})
+	if err == nil && attribute != d.expiresBy && attribute != "" && d.follows {
+		err = set(attribute, false)
+	}
+	if err == nil && attribute != d.expiresBy && d.expiresBy != "" {
+		err = set(d.expiresBy, true)
 	}
 	return d.unlessRejected(err, "its time to live")
 }

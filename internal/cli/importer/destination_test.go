@@ -87,30 +87,14 @@ func TestNoLateWriteOfAStoppedCopyLands(t *testing.T) {
 	}
 }
 
-// D391, a limit. No later run sends an item that has left the source, so nothing makes its held write a repeat.
-func TestAHeldWriteOfAnItemThatLeftTheSourceCanOnlyFillAnEmptyKey(t *testing.T) {
-	const copied, applications = `{"pk":{"S":"bob"}}`, "the application's"
-	for name, next := range map[string]struct {
-		before  string
-		minutes int
-		want    string
-	}{
-		"the key is empty":        {want: copied},
-		"the application uses it": {before: applications, want: applications},
-		"16 minutes on":           {minutes: 16},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, held := stoppedAndLeftBy(t, "bob")
-			if c.succeeds(); next.before != "" {
-				c.to.table.items["bob"] = next.before
-			}
-			c.to.minute += next.minutes
-			if c.to.release(held); c.to.table.items["bob"] != next.want {
-				t.Errorf("the item is %q, want %q", c.to.table.items["bob"], next.want)
-			}
-		})
-	}
-	t.Run("it lands before the copy is verified", func(t *testing.T) {
+// D391. No later run sends an item that has left the source, so only the fence stops its held write.
+func TestAHeldWriteOfAnItemThatLeftTheSourceNeverLands(t *testing.T) {
+	t.Run("it comes after the next run", func(t *testing.T) {
+		c, held := stoppedAndLeftBy(t, "bob")
+		c.succeeds()
+		wantNoneLands(t, c.to, held)
+	})
+	t.Run("it comes before that run, which then fails", func(t *testing.T) {
 		c, held := stoppedAndLeftBy(t, "bob")
 		c.to.release(held)
 		c.fails("differ from the source's")

@@ -43,7 +43,7 @@ type record struct{ applied, signed int }
 type fakeCall struct {
 	name, id string
 	body     []byte
-	tableID  string
+	fence    client.Fence
 	signed   int
 }
 
@@ -54,13 +54,13 @@ var errKilled = errors.New("the command was killed")
 func rejection(kind string) error { return &client.Error{Outcome: client.Rejected, Type: kind} }
 
 func (f *fakeCluster) CallAs(ctx context.Context, id, target string, in, out any) error {
-	return f.CallUnder(ctx, client.Lease{}, id, target, in, out)
+	return f.CallUnder(ctx, client.Fence{}, id, target, in, out)
 }
 
-func (f *fakeCluster) CallUnder(_ context.Context, lease client.Lease, id, target string, in, out any) error {
+func (f *fakeCluster) CallUnder(_ context.Context, fence client.Fence, id, target string, in, out any) error {
 	body, _ := json.Marshal(in)
 	f.mu.Lock()
-	c, before := fakeCall{strings.TrimPrefix(target, client.Dynamo), id, body, lease.TableID, f.minute}, f.before
+	c, before := fakeCall{strings.TrimPrefix(target, client.Dynamo), id, body, fence, f.minute}, f.before
 	f.mu.Unlock()
 	if before != nil {
 		if err := before(c); err != nil {
@@ -137,8 +137,10 @@ func (f *fakeCluster) serve(c fakeCall, flaky bool) ([]byte, error) {
 		f.create(in.description)
 	}
 	t, out := f.table, object{}
-	if t == nil || c.tableID != "" && c.tableID != t.TableID {
+	if t == nil || c.fence.TableID != "" && c.fence.TableID != t.TableID {
 		return nil, rejection("ResourceNotFoundException")
+	} else if c.isWrite() && c.fence.Importer != fenceOf(maps.Keys(t.tags)) {
+		return nil, &client.Error{Outcome: client.Busy, Type: "ServiceUnavailable"}
 	}
 	switch c.name {
 	case "PutItem":

@@ -1,7 +1,7 @@
 // Package importer makes tables from elsewhere: an [Import] from the files of a DynamoDB export, and a [Copy] from a running
-// service. It is an ordinary client, so it goes as fast as a table's write budget allows and crowds out nobody else.
+// service. A [Follow] does so while the service is written to. It is an ordinary client, so it goes as fast as a table's write budget allows and crowds out nobody else.
 //
-// Both turn their source's description into a [Plan], and fill a destination under a claim. See journal/imports.md.
+// All turn their source's description into a [Plan], and fill a destination under a claim. See journal/imports.md and journal/following.md.
 package importer
 
 import (
@@ -33,7 +33,7 @@ type Import struct {
 
 // Run returns once every item is in the table. It waits out refusals and outages.
 func (im *Import) Run(ctx context.Context) (Outcome, error) {
-	d := &destination{Plan: im.Plan, to: insistentTarget{im.To, &im.Refusals}, digest: im.Export.digest(), checkpointPath: func(string) string { return im.Checkpoint }}
+	d := &destination{Plan: im.Plan, to: insistentTarget{im.To, &im.Refusals}, digest: im.Export.digest(), checkpointPath: func(string, string) string { return im.Checkpoint }}
 	if err := d.find(ctx); err != nil {
 		return Outcome{}, err
 	} else if d.stage == ended {
@@ -83,7 +83,7 @@ func (im *Import) load(ctx context.Context, d *destination, c contents) error {
 			if err != nil {
 				return errFileChanged
 			} else if at := first + int64(i); !c.replaced.has(at) {
-				entries = append(entries, entry{at, line.number, p})
+				entries = append(entries, entry{at, line.number, writeRequest{PutRequest: p}})
 			}
 		}
 		if err := im.send(ctx, d, entries); err != nil {

@@ -133,7 +133,7 @@ func TestAnImportGoesOnWhereItStopped(t *testing.T) {
 			t.Fatalf("it skipped %d items", im.Skipped.Load())
 		}
 	}
-	if b := f.table.billing(); b != (billing{true, units{noLimit, noLimit}}) {
+	if b := f.table.billing(); b != (billing{OnDemand: true, Units: units{noLimit, noLimit}}) {
 		t.Errorf("the table is left with the budgets %v", b)
 	}
 	f.table = nil

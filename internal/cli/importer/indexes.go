@@ -34,7 +34,7 @@ func (d *destination) addIndex(ctx context.Context, g globalIndex) error {
 	if err != nil {
 		return err
 	}
-	added := budgeted{g.budgets, found, d.claim.fills, func(ctx context.Context, b billing) (budgets, error) {
+	added := budgeted{g.budgets, found, d.claim.fills, d.follows, func(ctx context.Context, b billing) (budgets, error) {
 		return d.changeIndex(ctx, g, "Update", b.throughput(object{"IndexName": g.IndexName}))
 	}}
 	return added.settle(ctx)

@@ -23,6 +23,7 @@ type Plan struct {
 	description description // without the indexes that are lost
 	tags        []request.Tag
 	expiresBy   string
+	readable    int64 // the units a second that the source can serve now
 }
 
 // PlanKeys plans an on-demand table that has only its keys, each given as NAME or NAME:TYPE. The sort key may be empty.
@@ -62,6 +63,8 @@ func PlanLike(name, path string) (*Plan, error) {
 	return p, nil
 }
 
+var errDeleting = errors.New("the source's table is DELETING, so it may lack items")
+
 // survey plans a copy of a source's table. A service that lacks some call, or a key that may not make it, costs only that setting.
 func survey(ctx context.Context, from Caller, name string) (*Plan, error) {
 	var answer struct{ Table json.RawMessage }
@@ -71,8 +74,10 @@ func survey(ctx context.Context, from Caller, name string) (*Plan, error) {
 	p, err := planFrom(name, answer.Table)
 	if err != nil {
 		return nil, err
-	} else if status := p.description.TableStatus; status == "CREATING" || status == "DELETING" {
-		return nil, fmt.Errorf("the source's table is %s, so it may lack items", status)
+	} else if p.description.TableStatus == "DELETING" {
+		return nil, errDeleting
+	} else if p.description.TableStatus == "CREATING" {
+		return nil, errors.New("the source's table is CREATING, so it may lack items")
 	}
 	var backups struct {
 		ContinuousBackupsDescription struct {
@@ -127,6 +132,9 @@ func planFrom(name string, text json.RawMessage) (*Plan, error) {
 	case request.Provisioned, "":
 	default:
 		p.lose(true, "the billing mode %q", mode)
+	}
+	if p.readable = d.billing().Units[reads]; p.readable == noLimit {
+		p.readable = max(d.warm()[reads], wire.NewTableReads)
 	}
 	d.provisionForPeak()
 	return p, p.chooseIndexes()

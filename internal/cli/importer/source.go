@@ -26,6 +26,9 @@ import (
 
 const (
 	sourceTimeout = time.Minute
+	// streamTimeout is shorter, since a standby falls behind for as long as it waits on a connection that has died.
+	streamTimeout   = 10 * time.Second
+	idleConnections = 1024 // each shard that is followed has one
 	// maxAnswer has room for a page of 1 MB, however much larger its JSON is.
 	maxAnswer = 128 << 20
 )
@@ -35,6 +38,7 @@ const (
 // An SDK would turn every item into a tree and back.
 type Source struct {
 	url, region string
+	streams     string // the URL for those
 	key         aws.Credentials
 	signer      *v4.Signer
 	http        *http.Client
@@ -42,8 +46,8 @@ type Source struct {
 
 var regionInHost = regexp.MustCompile(`\bdynamodb(?:-fips)?\.([a-z0-9-]+)\.`)
 
-// NewSource takes an endpoint as a URL or as HOST:PORT. With no region, it goes by the host's name.
-func NewSource(endpoint, region string, key aws.Credentials) (*Source, error) {
+// parseEndpoint takes a URL, or HOST:PORT.
+func parseEndpoint(endpoint string) (*url.URL, error) {
 	if !strings.Contains(endpoint, "://") && strings.Contains(endpoint, ":") {
 		endpoint = "http://" + endpoint
 	}
@@ -51,32 +55,61 @@ func NewSource(endpoint, region string, key aws.Credentials) (*Source, error) {
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("%q is neither HOST:PORT nor a URL such as https://dynamodb.eu-west-1.amazonaws.com", endpoint)
 	}
+	return u, nil
+}
+
+// NewSource goes by the host's name if it is given no region. DynamoDB serves streams at another host, and other services at the same.
+func NewSource(endpoint, region string, key aws.Credentials) (*Source, error) {
+	u, err := parseEndpoint(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	streams := *u
+	if strings.HasPrefix(u.Host, "dynamodb.") && strings.Contains(u.Host, ".amazonaws.com") {
+		streams.Host = "streams." + u.Host
+	}
 	if found := regionInHost.FindStringSubmatch(u.Host); found != nil {
 		region = cmp.Or(region, found[1])
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = tablesAtOnce * segments
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, idleConnections
 	transport.DisableCompression = true // the checksum is of the bytes as they are sent
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Source{u.String(), cmp.Or(region, "us-east-1"), key, v4.NewSigner(),
-		&http.Client{Transport: transport, Timeout: sourceTimeout, CheckRedirect: stay}}, nil
+	return &Source{u.String(), cmp.Or(region, "us-east-1"), streams.String(), key, v4.NewSigner(),
+		&http.Client{Transport: transport, CheckRedirect: stay}}, nil
 }
 
 // Endpoint returns the URL with the region, which some services keep apart at one address.
 func (s *Source) Endpoint() string { return strings.TrimSuffix(s.url, "/") + " " + s.region }
 
-// CallAs ignores the ID, since a source is only read.
-func (s *Source) CallAs(ctx context.Context, _, target string, in, out any) error {
+// SetStreams names the endpoint that serves its streams.
+func (s *Source) SetStreams(endpoint string) error {
+	u, err := parseEndpoint(endpoint)
+	if err == nil {
+		s.streams = u.String()
+	}
+	return err
+}
+
+// CallAs sends the ID in a header that only Heatsink heeds.
+func (s *Source) CallAs(ctx context.Context, id, target string, in, out any) error {
+	endpoint, timeout := s.url, sourceTimeout
+	if strings.HasPrefix(target, client.Streams) {
+		endpoint, timeout = s.streams, streamTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/x-amz-json-1.0")
 	request.Header.Set("X-Amz-Target", target)
+	request.Header.Set("X-Heatsink-Request-Id", id)
 	if err := s.signer.SignHTTP(ctx, s.key, request, fmt.Sprintf("%x", sha256.Sum256(body)), "dynamodb", s.region, time.Now()); err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 // accountedFor lists the members of a description, at any depth, in which nothing can be lost in silence.
 var accountedFor = []string{
 	// They tell of the table's state or its past, and set nothing.
-	"TableName", "ItemCount", "TableSizeBytes", "IndexArn", "IndexSizeBytes", "Backfilling", "Status", "RestoreSummary", "LatestStreamArn", "LatestStreamLabel",
+	"TableName", "ItemCount", "TableSizeBytes", "IndexArn", "IndexSizeBytes", "Backfilling", "Status", "RestoreSummary", "LatestStreamLabel",
 	"NumberOfDecreasesToday", "LastIncreaseDateTime", "LastDecreaseDateTime", "LastUpdateToPayPerRequestDateTime",
 	// A plan names these as a whole.
 	"Replicas", "StreamSpecification", "SSEDescription", "TableClassSummary",

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
@@ -30,7 +31,7 @@ type Caller interface {
 // A Target is the cluster that is imported into.
 type Target interface {
 	Caller
-	CallUnder(ctx context.Context, lease client.Lease, id, target string, in, out any) error
+	CallUnder(ctx context.Context, fence client.Fence, id, target string, in, out any) error
 }
 
 // Counts say how far the writing has come.
@@ -41,12 +42,19 @@ type Counts struct {
 
 type put = itemfile.Line
 
-type writeRequest struct{ PutRequest put }
+type deletion struct{ Key json.RawMessage }
 
-// An entry is an item of an export, and where it is from.
+type writeRequest struct {
+	PutRequest    put       `json:",omitzero"`
+	DeleteRequest *deletion `json:",omitempty"`
+}
+
+func (w writeRequest) size() int { return len(w.PutRequest.Item) }
+
+// An entry is a write. That of an export says where its item is from.
 type entry struct {
 	position, line int64 // in the export, and in its file
-	put
+	writeRequest
 }
 
 // inBatches cuts the items up, and writes several batches at once.
@@ -56,7 +64,7 @@ func inBatches(ctx context.Context, items []entry, write func(context.Context, [
 	for end := 0; end < len(items); {
 		first := end
 		for size := 0; end < min(len(items), first+batchItems) && size < batchBytes; end++ {
-			size += len(items[end].Item)
+			size += items[end].size()
 		}
 		batch := items[first:end]
 		batches.Go(func() error { return write(ctx, batch) })
@@ -70,7 +78,7 @@ func (c *Counts) writeBatch(ctx context.Context, to Caller, table, id string, en
 	type byTable = map[string][]writeRequest
 	var batch []writeRequest
 	for _, e := range entries {
-		batch = append(batch, writeRequest{e.put})
+		batch = append(batch, e.writeRequest)
 	}
 	try := func() error {
 		var out struct{ UnprocessedItems byTable }
@@ -118,7 +126,7 @@ func (c insistent) CallAs(ctx context.Context, id, target string, in, out any) e
 	return insist(ctx, c.refusals, func() error { return c.Caller.CallAs(ctx, id, target, in, out) })
 }
 
-// An insistentTarget does so too, but not for a write under a lease, since whoever repeats that must renew it.
+// An insistentTarget does so too, but not for a write under a fence, whose claim must look into each refusal.
 type insistentTarget struct {
 	Target
 	refusals *atomic.Int64

@@ -15,7 +15,7 @@ import (
 
 // Origin is the flags of import --from. Its key is never taken from this cluster's, or from AWS's variables, which may hold that.
 type Origin struct {
-	From              string `help:"Copy from this endpoint, which speaks DynamoDB's protocol. Stop its writers first." placeholder:"URL"`
+	From              string `help:"Copy from this endpoint, which speaks DynamoDB's protocol. Stop its writers first, or add --follow." placeholder:"URL"`
 	FromRegion        string `help:"Its region (default: the one in its host's name, or us-east-1)." placeholder:"NAME"`
 	FromAccessKey     string `help:"ID of the key that reads there. A temporary one's token goes in $$HEATSINK_FROM_SESSION_TOKEN." placeholder:"ID"`
 	FromSecretKeyFile string `help:"A file that holds its secret (default: $$HEATSINK_FROM_SECRET_KEY)." type:"path" placeholder:"FILE"`
@@ -34,12 +34,35 @@ func (o *Origin) source() (*importer.Source, error) {
 	return importer.NewSource(o.From, o.FromRegion, key)
 }
 
-func (c *Import) copyTables(ctx context.Context) error {
+// aim gives a job its two ends.
+func (c *Import) aim(job *importer.Copy) error {
 	source, err := c.source()
-	if err != nil {
+	if err == nil && c.FromStreams != "" {
+		err = source.SetStreams(c.FromStreams)
+	}
+	if err == nil {
+		job.From, job.Endpoint, job.To, job.Checkpoints, job.Budget = source, source.Endpoint(), c.client, cmp.Or(c.Checkpoint, "import-progress"), c.CopyBudget
+	}
+	return err
+}
+
+// sourceTrouble returns what to add to each line of progress.
+func sourceTrouble(job *importer.Copy) func() string {
+	var refusals int64
+	return func() string {
+		before := refusals
+		if refusals = job.SourceRefusals.Load(); refusals > before {
+			return "; the source is throttling some reads, or not answering"
+		}
+		return ""
+	}
+}
+
+func (c *Import) copyTables(ctx context.Context) error {
+	job := new(importer.Copy)
+	if err := c.aim(job); err != nil {
 		return err
 	}
-	job := &importer.Copy{From: source, Endpoint: source.Endpoint(), To: c.client, Checkpoints: cmp.Or(c.Checkpoint, "import-progress"), Budget: c.CopyBudget}
 	tables, err := job.Survey(ctx, c.Names)
 	if err != nil {
 		return err
@@ -54,14 +77,8 @@ func (c *Import) copyTables(ctx context.Context) error {
 	}
 
 	began, done := time.Now(), []importer.Outcome{}
-	var refusals int64
-	stop := reportProgress(ctx, &job.Counts, func() string {
-		line, before := fmt.Sprintf("%d verified", job.Verified.Load()), refusals
-		if refusals = job.SourceRefusals.Load(); refusals > before {
-			line += "; the source is throttling some reads, or not answering"
-		}
-		return line
-	})
+	trouble := sourceTrouble(job)
+	stop := reportProgress(ctx, &job.Counts, func() string { return fmt.Sprintf("%d verified%s", job.Verified.Load(), trouble()) })
 	err = job.Run(ctx, tables, func(o importer.Outcome) {
 		done = append(done, o)
 		fmt.Fprintf(os.Stderr, "%s: %s\n", harmless(o.Table), inWords(o))

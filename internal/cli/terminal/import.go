@@ -25,6 +25,7 @@ type Import struct {
 	CopyBudget int64    `default:"20000" help:"The write budget that a large table has until it has been filled."`
 	Definition `embed:"" group:"Loading an export"`
 	Origin     `embed:"" group:"Copying from a running service"`
+	Following  `embed:"" group:"Following a running service"`
 	Access     `embed:""`
 }
 
@@ -47,11 +48,15 @@ func (d Definition) plan(table string) (*importer.Plan, error) {
 
 // Run runs the command.
 func (c *Import) Run(ctx context.Context) error {
-	switch {
+	switch err := c.check(c.From); {
+	case err != nil:
+		return err
 	case c.CopyBudget < 1:
 		return errors.New("--copy-budget must be at least 1")
 	case c.From != "" && c.Definition != Definition{}:
 		return errors.New("--partition-key, --sort-key and --like are for an export: --from takes each table's keys from the source")
+	case c.Follow:
+		return c.follow(ctx)
 	case c.From != "":
 		return c.copyTables(ctx)
 	case len(c.Names) != 2 || c.DryRun:
@@ -61,8 +66,8 @@ func (c *Import) Run(ctx context.Context) error {
 }
 
 // reach comes first because an import waits out any outage, and so would take a wrong address for one.
-func (c *Import) reach(ctx context.Context) error {
-	return c.call(ctx, client.Dynamo+"ListTables", object{"Limit": 1}, nil)
+func (a *Access) reach(ctx context.Context) error {
+	return a.call(ctx, client.Dynamo+"ListTables", object{"Limit": 1}, nil)
 }
 
 func (c *Import) loadExport(ctx context.Context, table, folder string) error {

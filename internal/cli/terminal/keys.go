@@ -3,6 +3,7 @@ package terminal
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -50,14 +51,31 @@ type CreateKey struct {
 	Rights  []string  `required:"" help:"Some of read, write and admin. Admin on '*' also rules nodes and keys." placeholder:"RIGHT" env:"-"`
 	Comment string    `help:"What it is for." placeholder:"TEXT"`
 	Limits  keyLimits `embed:""`
-	Access  `embed:""`
+
+	ID         string `help:"Give it the ID of a key of another cluster, so that the same clients can use both." placeholder:"ID" env:"-"`
+	SecretFile string `help:"A file that holds that key's secret." type:"path" placeholder:"FILE" env:"-"`
+
+	Access `embed:""`
 }
 
 // Run runs the command.
 func (c *CreateKey) Run(ctx context.Context) error {
 	var out struct{ AccessKey accessKey }
-	if err := c.call(ctx, client.Operator+"CreateAccessKey", object{"Tables": c.Tables, "Rights": c.Rights, "Comment": c.Comment, "Limits": c.Limits}, &out); err != nil {
+	in := object{"Tables": c.Tables, "Rights": c.Rights, "Comment": c.Comment, "Limits": c.Limits}
+	if secret, err := readSecret(c.SecretFile, ""); err != nil {
+		return fmt.Errorf("--secret-file: %w", err)
+	} else if (c.ID == "") != (c.SecretFile == "") {
+		return errors.New("--id and --secret-file go together")
+	} else if c.ID != "" {
+		in["AccessKeyId"], in["SecretAccessKey"] = c.ID, secret
+	}
+	switch err := c.call(ctx, client.Operator+"CreateAccessKey", in, &out); {
+	case err != nil:
 		return err
+	case c.ID == out.AccessKey.ID:
+		return c.say(out, "Created %s, with the secret that was given.", c.ID)
+	case c.ID != "":
+		return fmt.Errorf("this cluster runs an earlier release, which has created the key %s instead: revoke that, and finish the upgrade", out.AccessKey.ID)
 	}
 	return c.say(out, "# The secret can't be shown again.\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", out.AccessKey.ID, out.AccessKey.Secret)
 }

@@ -51,6 +51,7 @@ type Commands struct {
 	RestoreAll  RestoreAll  `cmd:"" help:"Restore every table to one second, or from a backup set, with its settings, tags and indexes."`
 	BackupSets  BackupSets  `cmd:"" help:"List backup sets, or delete one."`
 	Import      Import      `cmd:"" help:"Load a DynamoDB export into a table, or copy tables from a running service."`
+	Promote     Promote     `cmd:"" help:"Open the tables of a standby whose source is lost."`
 }
 
 const (

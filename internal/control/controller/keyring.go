@@ -31,7 +31,7 @@ type Keyring struct {
 	revoking func(*wire.AccessKey) // hears of a key that is about to go
 }
 
-// Create adds a key whose ID, secret and creation time the caller has drawn.
+// Create adds a key that has its ID, secret and creation time.
 func (k *Keyring) Create(call uint64, key *wire.AccessKey) (*wire.AccessKey, error) {
 	if id, repeated := k.call(call); repeated {
 		if i := k.index(id); i >= 0 {
@@ -40,6 +40,10 @@ func (k *Keyring) Create(call uint64, key *wire.AccessKey) (*wire.AccessKey, err
 		return nil, status.Error(codes.NotFound, "the key was created, and has already been revoked")
 	}
 	switch {
+	case k.index(key.Id) >= 0:
+		return nil, status.Errorf(codes.AlreadyExists, "there is an access key %s already", key.Id)
+	case k.record.Revocations.Has(key):
+		return nil, invalid("the access key %s has been revoked here, and can't come back with the same secret", key.Id)
 	case len(key.Tables) == 0 || len(key.Tables) > maxPatterns:
 		return nil, invalid("a key needs 1 to %d patterns of table names; * matches every table", maxPatterns)
 	case slices.ContainsFunc(key.Tables, func(p string) bool { return !validPattern.MatchString(p) }):

@@ -167,6 +167,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 		return nil, invalid("the tag %s can be set only when a table is created", partitionsTag)
 	}
 	apply(update, meta)
+	noteOpening(t.Table, meta, s.date())
 	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.onDemand.carryOver(now, t.Table, meta)); err != nil {
 		return nil, err
 	}

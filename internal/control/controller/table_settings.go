@@ -61,7 +61,10 @@ func invalid(format string, args ...any) error {
 
 // settings returns what the table's nodes must act on.
 func (p Policy) settings(t *wire.Table) *wire.Settings {
-	budgets := p.budgets(t.Billing)
+	budgets, importer, expiresBy := p.budgets(t.Billing), wire.ImportFence(maps.Keys(t.Tags)), t.TtlAttribute
+	if importer != 0 { // until then only its source says which items there are
+		expiresBy = ""
+	}
 	return &wire.Settings{
 		ReadBudget:    budgets.Reads,
 		WriteBudget:   budgets.Writes,
@@ -74,7 +77,9 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		IndexOf:       t.IndexOf.GetTable(),
 		Preparation:   t.Preparation,
 		SplitBytes:    p.SplitBytes,
-		TtlAttribute:  t.TtlAttribute,
+		TtlAttribute:  expiresBy,
+		Importer:      importer,
+		OpenedMs:      t.OpenedMs,
 		Deleted:       t.Status == wire.Table_DELETING,
 		History:       historySettings(t),
 		Restoring:     t.Restore != nil && t.Restore.Stage == wire.Restore_LOADING,
@@ -156,6 +161,14 @@ func requireForImport(now time.Duration, levels *Levels, t *wire.Table) error {
 		return nil
 	}
 	return levels.Require(now, level.Imports)
+}
+
+// noteOpening dates the change that opens a standby to applications. Signatures are dated to the second, by SDKs that set their clocks to the second,
+// so the date is two seconds early: otherwise the first writes would be refused. A cutover has seen its source idle for that long.
+func noteOpening(was, meta *wire.Table, dateMs int64) {
+	if _, standby := was.Tags[wire.StandbyTag]; standby && wire.ImportFence(maps.Keys(was.Tags)) != 0 && wire.ImportFence(maps.Keys(meta.Tags)) == 0 {
+		meta.OpenedMs = dateMs - wire.OpeningQuiet.Milliseconds()
+	}
 }
 
 // requireForEncryption keeps a table from claiming an encryption that nobody has said is there.

@@ -12,9 +12,7 @@ import (
 // left to wait for is waited for from now: a merge can only lengthen a wait.
 func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descriptor) {
 	right = right.CloneVT()
-	if right.Settings.Version > left.Settings.Version {
-		left.Settings = right.Settings
-	}
+	Configure(left, right.Settings)
 	right.Settings = left.Settings
 	followTTLSetting(w, left)
 	followTTLSetting(w, right)

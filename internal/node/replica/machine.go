@@ -44,9 +44,7 @@ func (s *stateMachine) applyCommand(batch store.ReadWriter, cmd *wire.Command) (
 		if m := st.Desc.Merge; m != nil && m.Era != kind.Settings.History.GetEra() { // control sends them again, to the joined partition
 			return false
 		}
-		if kind.Settings.Version > st.Settings.Version {
-			st.Settings = kind.Settings
-		}
+		partition.Configure(st, kind.Settings)
 	case *wire.Command_Credit:
 		if kind.Credit.Generation != st.Desc.Generation || st.Desc.Merge != nil {
 			return false

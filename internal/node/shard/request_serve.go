@@ -325,6 +325,10 @@ func (s *server) written(c *call, took bool, r result) {
 		}
 	case r.outcome.Disputed:
 		refuseDisputed(s, c)
+	case r.outcome.Fenced:
+		reply := s.stats.refusal(r.outcome.Refusal, barRetry)
+		reply.Fenced = true
+		s.reply(c, reply, 0)
 	case r.outcome.Index != "":
 		s.stats.Refused[r.outcome.Refusal]++
 		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: r.outcome.Refusal, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds()), Index: r.outcome.Index}, 0)

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"log/slog"
+	"regexp"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo"
@@ -14,12 +15,26 @@ type KeyLimits struct {
 	Tables, Partitions, Budget uint64 `json:",omitempty"`
 }
 
+var validKeyID, validSecret = regexp.MustCompile(`^[\w.-]{3,128}$`), regexp.MustCompile(`^[!-~]{16,128}$`)
+
+// A secret stays out of the audit log, which shows a change as it was decoded.
+type secret string
+
+func (secret) MarshalJSON() ([]byte, error) { return []byte(`"hidden"`), nil }
+
 func (o operatorCalls) createAccessKey(ctx context.Context, scope dynamo.Scope, in *struct {
 	Tables, Rights []string
 	Comment        string
 	Limits         KeyLimits
+
+	// Of a key that is carried over from another cluster.
+	AccessKeyId     string `json:",omitempty"`
+	SecretAccessKey secret `json:",omitempty"`
 }) (any, error) {
-	key := &wire.AccessKey{Tables: in.Tables, Comment: in.Comment}
+	key := &wire.AccessKey{Id: in.AccessKeyId, Secret: string(in.SecretAccessKey), Tables: in.Tables, Comment: in.Comment}
+	if key.Id+key.Secret != "" && !(validKeyID.MatchString(key.Id) && validSecret.MatchString(key.Secret)) {
+		return nil, item.Invalidf("A key's ID must be 3 to 128 letters, digits or _.-, and its secret 16 to 128 ASCII characters without spaces")
+	}
 	if in.Limits != (KeyLimits{}) {
 		key.Limits = &wire.Usage{Tables: in.Limits.Tables, Partitions: in.Limits.Partitions, Budget: in.Limits.Budget}
 	}
@@ -36,7 +51,9 @@ func (o operatorCalls) createAccessKey(ctx context.Context, scope dynamo.Scope, 
 	}
 	slog.Info("created an access key", "audit", "key", "id", key.Id, "by", scope.Caller.Id)
 	shown := showKey(key)
-	shown["SecretAccessKey"] = key.Secret
+	if in.AccessKeyId == "" {
+		shown["SecretAccessKey"] = key.Secret
+	}
 	return object{"AccessKey": shown}, nil
 }
 

@@ -46,7 +46,7 @@ var errIDBeforeRestore = rejection(kindValidation,
 
 // identifyWrite gives a write all that its attempts are told apart by. It fails for what may be a late copy.
 func identifyWrite(c *call, t *table, write *wire.Request, id []byte) error {
-	if err := checkTableID(c, t); err != nil {
+	if err := cmp.Or(checkTableID(c, t), readImporter(c.http.Header.Get(importerHeader), write)); err != nil {
 		return err
 	}
 	write.RequestId, write.SignedMs, write.RandomId, write.MayRepeat = id, c.signedMs, isRandomID(c, id), mayRepeat(c)

@@ -37,9 +37,9 @@ func (s *Signer) SignWrite(header HeaderSetter, host, target, id string, body []
 	s.sign(header, host, target, identity{own: id}, body, now)
 }
 
-// SignWriteTo is SignWrite, and does the same for X-Heatsink-Table-Id.
-func (s *Signer) SignWriteTo(header HeaderSetter, host, target, id, tableID string, body []byte, now time.Time) {
-	s.sign(header, host, target, identity{own: id, table: tableID}, body, now)
+// SignWriteTo is SignWrite, and does the same for X-Heatsink-Table-Id and X-Heatsink-Importer.
+func (s *Signer) SignWriteTo(header HeaderSetter, host, target, id, tableID, importer string, body []byte, now time.Time) {
+	s.sign(header, host, target, identity{own: id, table: tableID, importer: importer}, body, now)
 }
 
 // SignAsSDK is SignWrite for a write that has only what an AWS SDK gives it: the ID of the call, and which attempt this is, from 1.
@@ -48,7 +48,7 @@ func (s *Signer) SignAsSDK(header HeaderSetter, host, target, id string, attempt
 }
 
 // An identity holds the values of the headers that tell writes apart. Those that are empty are left out.
-type identity struct{ invocation, count, own, table string }
+type identity struct{ invocation, count, own, table, importer string }
 
 func (s *Signer) sign(header HeaderSetter, host, target string, id identity, body []byte, now time.Time) {
 	stamp := now.UTC().Format(timeLayout)
@@ -63,7 +63,8 @@ func (s *Signer) sign(header HeaderSetter, host, target string, id identity, bod
 	canonical, names := append((*buffer)[:0], "POST\n/\n\n"...), make([]byte, 0, 128)
 	for _, field := range [...]struct{ name, value string }{ // in the order of their names
 		{"amz-sdk-invocation-id", id.invocation}, {"amz-sdk-request", id.count},
-		{"host", host}, {"x-amz-date", stamp}, {"x-amz-target", target}, {"x-heatsink-request-id", id.own}, {"x-heatsink-table-id", id.table},
+		{"host", host}, {"x-amz-date", stamp}, {"x-amz-target", target},
+		{"x-heatsink-importer", id.importer}, {"x-heatsink-request-id", id.own}, {"x-heatsink-table-id", id.table},
 	} {
 		if field.value == "" {
 			continue

@@ -525,6 +525,7 @@ type Request struct {
 	Body      []byte                 `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
 	RequestId []byte                 `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // writes and probes only
 	SignedMs  int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`  // likewise: the date of the client's signature, in Unix milliseconds; zero if there is none
+	Importer  uint64                 `protobuf:"fixed64,810,opt,name=importer,proto3" json:"importer,omitempty"`                // of a write: the ImportFence of the run that sent it, or zero for an application's
 	RandomId  bool                   `protobuf:"varint,47,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`  // likewise: the ID has no date, even if it looks like a UUIDv7
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
 	Bar         Refusal   `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
@@ -659,6 +660,13 @@ func (x *Request) GetRequestId() []byte {
 func (x *Request) GetSignedMs() int64 {
 	if x != nil {
 		return x.SignedMs
+	}
+	return 0
+}
+
+func (x *Request) GetImporter() uint64 {
+	if x != nil {
+		return x.Importer
 	}
 	return 0
 }
@@ -1004,6 +1012,7 @@ type Reply struct {
 	TimestampUs   uint64                 `protobuf:"varint,140,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"`         // for a PREPARE: no earlier than its lock. For a DECIDE that has left a commitment: the commit time
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                   // is why it was refused as BUSY
 	HistoryFull   bool                   `protobuf:"varint,141,opt,name=history_full,json=historyFull,proto3" json:"history_full,omitempty"`         // with disk_full: only for its table, whose history is filling them
+	Fenced        bool                   `protobuf:"varint,810,opt,name=fenced,proto3" json:"fenced,omitempty"`                                      // likewise: its importer isn't the table's, or it was signed before the table opened
 	Disputed      bool                   `protobuf:"varint,770,opt,name=disputed,proto3" json:"disputed,omitempty"`                                  // likewise: it met an item whose replicas differed
 	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
 	TagWouldHelp  bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"`    // the ceiling refused it, and its table doesn't share such reads, or combine such writes
@@ -1162,6 +1171,13 @@ func (x *Reply) GetDiskFull() bool {
 func (x *Reply) GetHistoryFull() bool {
 	if x != nil {
 		return x.HistoryFull
+	}
+	return false
+}
+
+func (x *Reply) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
 	}
 	return false
 }
@@ -1406,7 +1422,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc5\r\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe2\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1417,6 +1433,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\a \x01(\fR\trequestId\x12\x1b\n" +
 	"\tsigned_ms\x18- \x01(\x03R\bsignedMs\x12\x1b\n" +
+	"\bimporter\x18\xaa\x06 \x01(\x06R\bimporter\x12\x1b\n" +
 	"\trandom_id\x18/ \x01(\bR\brandomId\x12&\n" +
 	"\x03bar\x18. \x01(\x0e2\x14.heatsink.v1.RefusalR\x03bar\x12 \n" +
 	"\fbar_any_date\x180 \x01(\bR\n" +
@@ -1481,7 +1498,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
 	"\aINQUIRY\x10\x05\x12\v\n" +
-	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\xdf\x06\n" +
+	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\xf8\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1500,7 +1517,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\"\n" +
 	"\ftimestamp_us\x18\x8c\x01 \x01(\x04R\vtimestampUs\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\"\n" +
-	"\fhistory_full\x18\x8d\x01 \x01(\bR\vhistoryFull\x12\x1b\n" +
+	"\fhistory_full\x18\x8d\x01 \x01(\bR\vhistoryFull\x12\x17\n" +
+	"\x06fenced\x18\xaa\x06 \x01(\bR\x06fenced\x12\x1b\n" +
 	"\bdisputed\x18\x82\x06 \x01(\bR\bdisputed\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
 	"\x0etag_would_help\x18\x8e\x02 \x01(\bR\ftagWouldHelp\x12\x14\n" +

@@ -129,6 +129,7 @@ func (m *Request) CloneVT() *Request {
 	r.Hash = m.Hash
 	r.Kind = m.Kind
 	r.SignedMs = m.SignedMs
+	r.Importer = m.Importer
 	r.RandomId = m.RandomId
 	r.Bar = m.Bar
 	r.BarAnyDate = m.BarAnyDate
@@ -240,6 +241,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.TimestampUs = m.TimestampUs
 	r.DiskFull = m.DiskFull
 	r.HistoryFull = m.HistoryFull
+	r.Fenced = m.Fenced
 	r.Disputed = m.Disputed
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
@@ -688,6 +690,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if string(this.BarResult) != string(that.BarResult) {
 		return false
 	}
+	if this.Importer != that.Importer {
+		return false
+	}
 	if this.CheckCounts != that.CheckCounts {
 		return false
 	}
@@ -794,6 +799,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Disputed != that.Disputed {
+		return false
+	}
+	if this.Fenced != that.Fenced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1209,6 +1217,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x33
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Importer != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Importer))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd1
 	}
 	if len(m.BarResult) > 0 {
 		i -= len(m.BarResult)
@@ -1749,6 +1765,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fenced {
+		i--
+		if m.Fenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Disputed {
 		i--
@@ -2387,6 +2415,9 @@ func (m *Request) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Importer != 0 {
+		n += 10
+	}
 	if m.CheckCounts {
 		n += 3
 	}
@@ -2480,6 +2511,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Disputed {
+		n += 3
+	}
+	if m.Fenced {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4479,6 +4513,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.BarResult = []byte{}
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Importer", wireType)
+			}
+			m.Importer = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Importer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 830:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckCounts", wireType)
@@ -5099,6 +5143,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Disputed = bool(v != 0)
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Fenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,13 @@
 package wire
 
-import "strings"
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // The tags of a table that let a crowd pass the ceiling, if their value is "on". Package controller says why they are off by default.
 const (
@@ -18,9 +25,30 @@ const (
 const (
 	ImportSourceTag = "heatsink:import:"
 	ImportRunTag    = "heatsink:import-run:"
+	StandbyTag      = "heatsink:standby" // the whole key
 )
+
+// OpeningQuiet is for how long a source must have taken no write when its standby is opened.
+const OpeningQuiet = 2 * time.Second
 
 // IsImportTag takes a tag's key.
 func IsImportTag(key string) bool {
-	return strings.HasPrefix(key, ImportSourceTag) || strings.HasPrefix(key, ImportRunTag)
+	return strings.HasPrefix(key, ImportSourceTag) || strings.HasPrefix(key, ImportRunTag) || key == StandbyTag
+}
+
+// ImportFence returns what a write must bear to be served by a table whose tags have these keys. That is zero unless the table is being
+// imported. A run bears the fence of the source's tag and its own, so it is shut out as soon as another run adds one.
+func ImportFence(keys iter.Seq[string]) uint64 {
+	var own []string
+	importing := false
+	for key := range keys {
+		if source := strings.HasPrefix(key, ImportSourceTag); source || strings.HasPrefix(key, ImportRunTag) {
+			own, importing = append(own, key), importing || source
+		}
+	}
+	if !importing {
+		return 0
+	}
+	slices.Sort(own)
+	return xxhash.Sum64String(strings.Join(own, "\n")) | 1
 }

@@ -34,7 +34,7 @@ const (
 	KeptSets      Level = 5 // a backup set records how long it is kept
 	ScatteredSets Level = 5 // it copies its tables in an order that keeps every node busy
 	FailedBackups Level = 5 // a backup or set that can never end is listed as failed
-	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, on which an import relies
+	Imports       Level = 5 // routers heed X-Heatsink-Table-Id, and leaders serve only an import's latest run
 
 	FiledCounts   Level = 5 // a denial stops an SDK's lower counts at any date, after a change of leaders too
 	OmittedEvents Level = 5 // the history counts by table the events that it leaves out
@@ -117,6 +117,7 @@ var introduced = map[Level][]string{
 		"Backup.point", "RestoreRequest.point", "Restore.point", "LoadRequest.fold", "LoadResult.later_segments", "LoadCommand.ids",
 
 		// Exports and imports.
+		"Settings.importer", "Settings.opened_ms", "Table.opened_ms", "Request.importer", "Reply.fenced",
 		"Backup.transfer", "Restore.imported", "BackupJob.EXPORTING",
 
 		// Backups.

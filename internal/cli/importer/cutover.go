@@ -1,0 +1,214 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
+)
+
+// quietFor is how long no table may have been written to before a cutover goes on.
+const quietFor = wire.OpeningQuiet
+
+var errStillWritten = errors.New("it is still being written to at the source, so nothing has been opened. Stop every writer, and run this again")
+
+// Cutover ends the following of tables whose writers have stopped, and opens them to applications. It opens none until all have caught up.
+//
+// Nothing that an open shard says proves that it has no more records. So the source's streams are disabled, and read to their ends.
+func (f *Follow) Cutover(ctx context.Context, plans []*Plan) error {
+	names, tables, err := f.enlist(plans)
+	each := func(step func(*follower) error) error {
+		return eachTable(names, changesAtOnce, func(i int) error { return tables[i].explain(ctx, step(tables[i])) })
+	}
+	if err != nil {
+		return err
+	} else if err := each(func(t *follower) error { return t.prepareCutover(ctx) }); err != nil {
+		return err
+	}
+	tables, names = slices.DeleteFunc(tables, func(t *follower) bool { return t.stage == ended }), nil
+	for _, t := range tables {
+		names = append(names, t.name)
+	}
+	if err := each(func(t *follower) error { return t.claimTable(ctx) }); err != nil {
+		return err
+	}
+	unseen, err := f.drain(ctx, names, tables)
+	if err != nil {
+		return err
+	}
+	if err := eachTable(names, changesAtOnce, func(i int) error {
+		if !unseen[i] {
+			return nil
+		}
+		return tables[i].explain(ctx, tables[i].compareStopped(ctx))
+	}); err != nil {
+		return err
+	}
+	return each(func(t *follower) error {
+		t.saved.Stream = nil
+		if err := t.end(ctx); err != nil {
+			return err
+		}
+		return os.Remove(t.checkpointPath(t.table.TableID, t.claim.run))
+	})
+}
+
+// prepareCutover changes nothing, so a mistake leaves the run that is following as it is.
+func (t *follower) prepareCutover(ctx context.Context) error {
+	if err := t.find(ctx); err != nil || t.stage == ended {
+		return err
+	}
+	saved, err := t.checkpointOf(withPrefix(t.marks, wire.ImportRunTag))
+	switch missed := t.gapIn(saved); {
+	case err != nil:
+		return err
+	case t.marks[wire.StandbyTag] == "":
+		return errors.New("it isn't ready: run this without --cutover until it is, with its writers going")
+	case saved.Stream == nil:
+		return fmt.Errorf("%s has no checkpoint of the run that has been following it: give that run's --checkpoint", t.job.Checkpoints)
+	case missed != nil:
+		return adviseVerifying(missed)
+	case t.marks[wire.StandbyTag] != standbyReady && saved.Pass != compared:
+		return errors.New("it is being verified after a gap: run this without --cutover until it is ready")
+	}
+	t.ready.Store(true)
+	return nil
+}
+
+// drain applies the streams to their ends. It returns which had been disabled before, and so may have missed writes.
+func (f *Follow) drain(ctx context.Context, names []string, tables []*follower) (unseen []bool, _ error) {
+	unseen, failures := make([]bool, len(tables)), make([]error, len(tables))
+	all, draining := errgroup.WithContext(ctx)
+	for i, t := range tables {
+		all.Go(func() error {
+			if err := t.stream.run(draining); err != nil && draining.Err() == nil {
+				failures[i] = err
+			}
+			return cmp.Or(failures[i], draining.Err())
+		})
+	}
+	var quiet time.Time
+	all.Go(func() error {
+		if err := eachTable(names, changesAtOnce, func(i int) error { return tables[i].equip(draining) }); err != nil {
+			return err
+		}
+		for _, t := range tables {
+			t.noteRejected(nil)
+		}
+		if quiet = f.awaitQuiet(draining, tables); draining.Err() != nil {
+			return draining.Err()
+		}
+		return eachTable(names, changesAtOnce, func(i int) (err error) {
+			unseen[i], err = tables[i].disableStream(draining)
+			return err
+		})
+	})
+	err := all.Wait()
+	return unseen, cmp.Or(eachTable(names, changesAtOnce, func(i int) error {
+		if _, written := tables[i].stream.progress(); err == nil && written.applied.After(quiet) && written.dated.After(quiet.Add(-quietFor)) {
+			return errStillWritten
+		}
+		return tables[i].explain(ctx, failures[i])
+	}), err)
+}
+
+// awaitQuiet keeps a cutover from ending the streams of tables that are plainly in use. It returns when it last looked.
+func (f *Follow) awaitQuiet(ctx context.Context, tables []*follower) time.Time {
+	for began := time.Now(); wait.For(ctx, firstPause); {
+		now := time.Now()
+		busy := slices.IndexFunc(tables, func(t *follower) bool {
+			through, written := t.stream.progress()
+			return through.Sub(written.applied) < quietFor
+		})
+		if busy < 0 {
+			return now
+		} else if time.Since(began) > 2*quietFor {
+			f.note(tables[busy].name, "waiting, since it is behind, or still being written to at the source")
+		}
+	}
+	return time.Time{}
+}
+
+// disableStream reports whether that had been done already.
+func (t *follower) disableStream(ctx context.Context) (already bool, _ error) {
+	for first := true; ; first = false {
+		if status, _, err := t.stream.list(ctx); err != nil || status != "ENABLED" {
+			return first, err
+		}
+		err := call(ctx, t.job.source(), "UpdateTable", object{"TableName": t.name, "StreamSpecification": object{"StreamEnabled": false}}, new(object))
+		// Another change may be under way, or an attempt whose answer was lost may have made this one.
+		if !client.IsType(err, "ResourceInUseException") && !(first && client.IsType(err, "ValidationException")) {
+			if err != nil {
+				err = fmt.Errorf("disabling its stream at the source: %w", err)
+			}
+			return false, err
+		}
+		wait.For(ctx, soonestListing)
+	}
+}
+
+// compareStopped is for a table whose stream had ended before this run saw its writers stop. Only its items can show that it has caught up.
+func (t *follower) compareStopped(ctx context.Context) error {
+	t.job.note(t.name, "its stream had been disabled already, so every item is being compared")
+	for range 2 {
+		t.saved.Pass, t.saved.Cursors = checking, nil
+		if err := t.surveyAgain(ctx); err != nil {
+			return err
+		} else if mended, err := t.compare(ctx); err != nil {
+			return err
+		} else if mended == 0 {
+			return t.equip(ctx)
+		}
+	}
+	return errStillWritten
+}
+
+// Promote opens standbys as they are, without their source. With no names it takes every table that is being imported.
+// It reports each that it has opened, one at a time, and whether that is known to have missed changes.
+func Promote(ctx context.Context, target Target, names []string, opened func(table string, stale bool)) (err error) {
+	to, named := insistentTarget{target, new(atomic.Int64)}, len(names) > 0
+	if !named {
+		if names, err = listTables(ctx, to); err != nil {
+			return err
+		}
+	}
+	var reporting sync.Mutex
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	return eachTable(names, changesAtOnce, func(i int) error {
+		table, err := describe(ctx, to, names[i])
+		if err != nil {
+			return err
+		}
+		tags, err := listTags(ctx, to, table.TableArn)
+		switch importing := wire.ImportFence(maps.Keys(tags)) != 0; {
+		case err != nil || !importing && !named:
+			return err
+		case !importing:
+			return errors.New("it isn't a standby, or has been opened already")
+		case tags[wire.StandbyTag] == "":
+			return errors.New("its import has never been complete, so it lacks items, and stays closed")
+		}
+		own := slices.DeleteFunc(slices.Sorted(maps.Keys(tags)), func(key string) bool { return !wire.IsImportTag(key) })
+		if err := call(ctx, to, "UntagResource", object{"ResourceArn": table.TableArn, "TagKeys": own}, nil); err != nil {
+			return err
+		} else if _, err := awaitActive(ctx, to, names[i]); err != nil {
+			return err
+		}
+		reporting.Lock()
+		defer reporting.Unlock()
+		opened(names[i], tags[wire.StandbyTag] != standbyReady)
+		return nil
+	})
+}

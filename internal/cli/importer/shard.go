@@ -1,0 +1,245 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/data/item"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// A shard that has little to say is polled at these gaps: the first while it is in use, and the second at most.
+	busyPoll, idlePoll = 100 * time.Millisecond, 500 * time.Millisecond
+	// A page that is over half of DynamoDB's limits may have been cut short.
+	shortRecords, shortBytes = 500, 512 << 10
+	// recent allows for records' dates, which are rounded down to the second, and for their way into the stream.
+	recent = 2 * time.Second
+	// skew is more than a source's clock can differ from ours, since it takes our signatures.
+	skew = 20 * time.Minute
+	// maxGathered bounds the bytes of a replay that are held back.
+	maxGathered = 64 << 20
+)
+
+// A place is how far one shard has been applied. Its fields are sequence numbers, but for those that say otherwise.
+type place struct {
+	Parent string `json:",omitempty"` // the ID of the shard that must be read to its end first
+	// Iterator stands for the place until a record has been met, if the shard is older than the copy: nothing else can name its end.
+	Iterator string `json:",omitempty"`
+	Start    string `json:",omitempty"` // the first that is needed
+	Done     string `json:",omitempty"` // the last that is known to be applied
+	// Sent is saved before its record is written. A later run writes nothing until it has read so far, and so puts no item back.
+	Sent    string    `json:",omitempty"`
+	Ended   time.Time `json:",omitzero"`
+	Retired bool      `json:",omitempty"` // it has ended, and its children have taken its place
+
+	through time.Time // as far as can be told, it has no record from before then that is yet to be applied
+	closed  bool      // the source will add none
+	reading bool
+}
+
+// changes hold the last state of some items, by their keys. That of a deleted one is nil.
+type changes map[string]json.RawMessage
+
+type streamRecord struct {
+	EventName    string
+	UserIdentity struct{ Type string }
+	Dynamodb     struct {
+		ApproximateCreationDateTime float64
+		SequenceNumber              string
+		Keys, NewImage              json.RawMessage
+	}
+}
+
+func (r streamRecord) date() time.Time {
+	return time.UnixMilli(int64(r.Dynamodb.ApproximateCreationDateTime * 1000))
+}
+
+// A stretch is some of a shard's records, reduced to what they leave.
+type stretch struct {
+	changes        changes
+	first, last    string // sequence numbers
+	records, bytes int
+	written        time.Time // the date of the last that isn't an expiry
+	next           string    // an iterator, or empty at the shard's end
+	through        time.Time
+}
+
+func (s *stretch) add(schema item.Schema, r streamRecord) error {
+	d := r.Dynamodb
+	key, err := keyOf(schema, d.Keys)
+	switch {
+	case err != nil || d.SequenceNumber == "":
+		return fmt.Errorf("its record %q is not DynamoDB's: %w", d.SequenceNumber, cmp.Or(err, errors.New("it has no sequence number")))
+	case r.EventName == "REMOVE":
+		s.changes[key] = nil
+	case len(d.NewImage) > 0 && d.NewImage[0] == '{':
+		s.changes[key] = d.NewImage
+	default:
+		return fmt.Errorf("its record %s has no NewImage", d.SequenceNumber)
+	}
+	if s.first, s.last = cmp.Or(s.first, d.SequenceNumber), d.SequenceNumber; r.UserIdentity.Type != "Service" {
+		s.written = r.date()
+	}
+	s.records, s.bytes = s.records+1, s.bytes+len(d.Keys)+len(d.NewImage)
+	return nil
+}
+
+// keyOf takes an item or its key. It gives the same for every spelling of a number.
+func keyOf(schema item.Schema, text json.RawMessage) (string, error) {
+	it, err := item.ParseItem(text)
+	if err != nil {
+		return "", err
+	}
+	key, err := schema.KeyOfItem(it)
+	return string(key), err
+}
+
+// precedes compares sequence numbers, which are too long for any integer.
+func precedes(a, b string) bool {
+	a, b = strings.TrimLeft(a, "0"), strings.TrimLeft(b, "0")
+	return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) < 0
+}
+
+// A shardReader turns one shard into stretches.
+type shardReader struct {
+	*stream
+	id string
+	at place // its own copy, in which Done is the last that it has read
+	// replaying is set if the Iterator has expired. It can then only read the shard from its start, and leave out what is too old to matter.
+	replaying bool
+}
+
+// readShard applies a shard's records until it ends. It reads the next stretch while one is being written.
+func (s *stream) readShard(ctx context.Context, id string, at place) error {
+	stretches := make(chan stretch)
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		defer close(stretches)
+		return (&shardReader{stream: s, id: id, at: at}).run(ctx, stretches)
+	})
+	both.Go(func() error {
+		for next := range stretches {
+			if err := s.apply(ctx, id, next); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return both.Wait()
+}
+
+func (r *shardReader) run(ctx context.Context, stretches chan<- stretch) error {
+	held, iterator := stretch{changes: changes{}}, r.at.Iterator
+	for pause, quiet := busyPoll, false; ; {
+		asked := time.Now()
+		records, next, err := r.page(ctx, iterator)
+		if err != nil {
+			return err
+		}
+		before := held.bytes
+		for _, each := range records {
+			if r.at.Done = each.Dynamodb.SequenceNumber; r.replaying && each.date().Before(r.saved.Began.Add(-skew)) {
+				continue
+			} else if err := held.add(r.schema, each); err != nil {
+				return err
+			}
+		}
+		// An empty page needn't mean that there is no more, and a short one still less. So this is an estimate, on which no item's last state depends.
+		short, dated := len(records) < shortRecords && held.bytes-before < shortBytes, time.Time{}
+		if len(records) > 0 {
+			dated, pause = records[len(records)-1].date(), busyPoll
+		}
+		atEnd := short && !r.isClosed(r.id) && (asked.Sub(dated) < recent || len(records) == 0 && quiet)
+		if quiet = atEnd || len(records) == 0; atEnd || dated.After(asked) {
+			dated = asked
+		}
+		iterator, held.next, held.through = next, next, dated
+		if next == "" || !r.mustGather(held, atEnd) {
+			select {
+			case stretches <- held:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			held = stretch{changes: changes{}}
+		}
+		if next == "" {
+			return nil
+		} else if atEnd && !r.awaited() {
+			wait.For(ctx, pause-time.Since(asked))
+			pause = min(2*pause, idlePoll)
+		} else if short {
+			wait.For(ctx, busyPoll/2-time.Since(asked))
+		}
+	}
+}
+
+// mustGather reports whether the table may have later states of the stretch's items.
+func (r *shardReader) mustGather(held stretch, atEnd bool) bool {
+	return precedes(r.at.Done, r.at.Sent) || r.replaying && !atEnd && held.through.Before(r.saved.Began.Add(skew)) && held.bytes < maxGathered
+}
+
+// page goes on from the last record that was read, if the iterator is empty or has expired.
+func (r *shardReader) page(ctx context.Context, iterator string) (_ []streamRecord, next string, err error) {
+	for {
+		if iterator == "" && r.at.Done != "" {
+			iterator, err = r.seek(ctx, r.id, "AFTER_SEQUENCE_NUMBER", r.at.Done)
+		} else if iterator == "" { // TRIM_HORIZON would pass over trimmed records in silence
+			iterator, err = r.seek(ctx, r.id, "AT_SEQUENCE_NUMBER", r.at.Start)
+			r.replaying = r.at.Iterator != ""
+		}
+		var page struct {
+			Records           []streamRecord
+			NextShardIterator string
+		}
+		if err == nil {
+			err = r.call(ctx, "GetRecords", object{"ShardIterator": iterator}, &page)
+		}
+		switch {
+		case client.IsType(err, "ExpiredIteratorException") && wait.For(ctx, firstPause):
+			iterator = ""
+		case client.IsType(err, "TrimmedDataAccessException"), client.IsType(err, "ResourceNotFoundException"):
+			return nil, "", gap{fmt.Errorf("records of its shard %s are gone that have not been applied (%w)", r.id, err)}
+		case err == nil && page.Records == nil: // or any other answer would pass for the shard's end
+			return nil, "", errors.New("its answer to GetRecords has no Records")
+		default:
+			return page.Records, page.NextShardIterator, err
+		}
+	}
+}
+
+// entries returns the writes that make the changes.
+func (c changes) entries(schema item.Schema) (entries []entry) {
+	for key, text := range c {
+		w := writeRequest{PutRequest: put{Item: text}}
+		if text == nil {
+			w.DeleteRequest = &deletion{keyText(schema, key)}
+		}
+		entries = append(entries, entry{writeRequest: w})
+	}
+	return entries
+}
+
+func keyText(schema item.Schema, key string) json.RawMessage {
+	return schema.Attributes(item.Key(key)).AppendJSON(nil)
+}
+
+// write returns once the changes have been made. Each batch keeps its request ID until it has been answered, so a late copy of it is a repeat.
+func (t *follower) write(ctx context.Context, c changes) error {
+	err := inBatches(ctx, c.entries(t.schema), func(ctx context.Context, batch []entry) error {
+		return t.job.writeBatch(ctx, t.claim, t.name, rand.Text(), batch)
+	})
+	if client.IsType(err, "ValidationException") {
+		return fmt.Errorf("this cluster has rejected an item: %w. If the cause is an index that the source no longer has, delete that here", err)
+	}
+	return err
+}
