@@ -485,6 +485,7 @@ type Table struct {
 	TtlStopping          bool          `protobuf:"varint,18,opt,name=ttl_stopping,json=ttlStopping,proto3" json:"ttl_stopping,omitempty"`                                 // some partitions may still delete items by an earlier ttl_attribute
 	Unsure               bool          `protobuf:"varint,24,opt,name=unsure,proto3" json:"unsure,omitempty"`                                                              // the catalog may be an old copy, and a partition that control has yet to hear from may know of later changes
 	EarlierWritesUntilMs int64         `protobuf:"varint,100,opt,name=earlier_writes_until_ms,json=earlierWritesUntilMs,proto3" json:"earlier_writes_until_ms,omitempty"` // the latest date of a write to an earlier table of this name, if a late copy could come when this one was created
+	OpenedMs             int64         `protobuf:"varint,811,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`                                         // if it has followed another table: it may hold writes of up to this date without their request IDs
 	Restore              *Restore      `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                                                             // if it was made from a backup
 	Founding             uint64        `protobuf:"fixed64,40,opt,name=founding,proto3" json:"founding,omitempty"`                                                         // only from DescribeTable: the number of the catalog's latest
 	Spread               *Spread       `protobuf:"bytes,141,opt,name=spread,proto3" json:"spread,omitempty"`                                                              // only from DescribeTable: how far the keys that its preparation lists have been spread
@@ -726,6 +727,13 @@ func (x *Table) GetUnsure() bool {
 func (x *Table) GetEarlierWritesUntilMs() int64 {
 	if x != nil {
 		return x.EarlierWritesUntilMs
+	}
+	return 0
+}
+
+func (x *Table) GetOpenedMs() int64 {
+	if x != nil {
+		return x.OpenedMs
 	}
 	return 0
 }
@@ -4908,7 +4916,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xb2\f\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd0\f\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -4944,7 +4952,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04load\x18\x1e \x01(\x02R\x04load\x12!\n" +
 	"\fttl_stopping\x18\x12 \x01(\bR\vttlStopping\x12\x16\n" +
 	"\x06unsure\x18\x18 \x01(\bR\x06unsure\x125\n" +
-	"\x17earlier_writes_until_ms\x18d \x01(\x03R\x14earlierWritesUntilMs\x12.\n" +
+	"\x17earlier_writes_until_ms\x18d \x01(\x03R\x14earlierWritesUntilMs\x12\x1c\n" +
+	"\topened_ms\x18\xab\x06 \x01(\x03R\bopenedMs\x12.\n" +
 	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12\x1a\n" +
 	"\bfounding\x18( \x01(\x06R\bfounding\x12,\n" +
 	"\x06spread\x18\x8d\x01 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\x12\x1f\n" +

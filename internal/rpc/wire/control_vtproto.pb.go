@@ -103,6 +103,7 @@ func (m *Table) CloneVT() *Table {
 	r.TtlStopping = m.TtlStopping
 	r.Unsure = m.Unsure
 	r.EarlierWritesUntilMs = m.EarlierWritesUntilMs
+	r.OpenedMs = m.OpenedMs
 	r.Restore = m.Restore.CloneVT()
 	r.Founding = m.Founding
 	r.Spread = m.Spread.CloneVT()
@@ -1701,6 +1702,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		}
 	}
 	if !this.IndexOf.EqualVT(that.IndexOf) {
+		return false
+	}
+	if this.OpenedMs != that.OpenedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3920,6 +3924,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OpenedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenedMs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.IndexOf != nil {
 		size, err := m.IndexOf.MarshalToSizedBufferVT(dAtA[:i])
@@ -8436,6 +8447,9 @@ func (m *Table) SizeVT() (n int) {
 		l = m.IndexOf.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OpenedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11417,6 +11431,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedMs", wireType)
+			}
+			m.OpenedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -588,8 +588,10 @@ type Settings struct {
 	SplitBytes    uint64                 `protobuf:"varint,6,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`      // the size at which a partition splits
 	TtlAttribute  string                 `protobuf:"bytes,7,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	History       *HistorySettings       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`       // absent unless the table has had a stream, or point-in-time recovery
-	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"` // it takes LoadCommands, and no client can reach it
+	History       *HistorySettings       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`                      // absent unless the table has had a stream, or point-in-time recovery
+	Importer      uint64                 `protobuf:"fixed64,810,opt,name=importer,proto3" json:"importer,omitempty"`                // see ImportFence. Only writes that bear it are served
+	OpenedMs      int64                  `protobuf:"varint,811,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"` // as in Table
+	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"`                // it takes LoadCommands, and no client can reach it
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
 	CombineWrites bool                   `protobuf:"varint,270,opt,name=combine_writes,json=combineWrites,proto3" json:"combine_writes,omitempty"`
 	Indexed       *IndexedTable          `protobuf:"bytes,150,opt,name=indexed,proto3" json:"indexed,omitempty"` // absent if it has no index
@@ -704,6 +706,20 @@ func (x *Settings) GetHistory() *HistorySettings {
 		return x.History
 	}
 	return nil
+}
+
+func (x *Settings) GetImporter() uint64 {
+	if x != nil {
+		return x.Importer
+	}
+	return 0
+}
+
+func (x *Settings) GetOpenedMs() int64 {
+	if x != nil {
+		return x.OpenedMs
+	}
+	return 0
 }
 
 func (x *Settings) GetRestoring() bool {
@@ -3519,7 +3535,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\x80\x05\n" +
+	"\bOUTGOING\x10\x03\"\xbb\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
@@ -3534,7 +3550,9 @@ const file_partition_proto_rawDesc = "" +
 	"splitBytes\x12#\n" +
 	"\rttl_attribute\x18\a \x01(\tR\fttlAttribute\x12\x18\n" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x126\n" +
-	"\ahistory\x18\t \x01(\v2\x1c.heatsink.v1.HistorySettingsR\ahistory\x12\x1c\n" +
+	"\ahistory\x18\t \x01(\v2\x1c.heatsink.v1.HistorySettingsR\ahistory\x12\x1b\n" +
+	"\bimporter\x18\xaa\x06 \x01(\x06R\bimporter\x12\x1c\n" +
+	"\topened_ms\x18\xab\x06 \x01(\x03R\bopenedMs\x12\x1c\n" +
 	"\trestoring\x18F \x01(\bR\trestoring\x12\x1f\n" +
 	"\vshare_reads\x18\x14 \x01(\bR\n" +
 	"shareReads\x12&\n" +

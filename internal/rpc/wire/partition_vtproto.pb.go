@@ -189,6 +189,8 @@ func (m *Settings) CloneVT() *Settings {
 	r.TtlAttribute = m.TtlAttribute
 	r.Deleted = m.Deleted
 	r.History = m.History.CloneVT()
+	r.Importer = m.Importer
+	r.OpenedMs = m.OpenedMs
 	r.Restoring = m.Restoring
 	r.ShareReads = m.ShareReads
 	r.CombineWrites = m.CombineWrites
@@ -1548,6 +1550,12 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.CombineWrites != that.CombineWrites {
+		return false
+	}
+	if this.Importer != that.Importer {
+		return false
+	}
+	if this.OpenedMs != that.OpenedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3767,6 +3775,21 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OpenedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenedMs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Importer != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Importer))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.CombineWrites {
 		i--
@@ -6736,6 +6759,12 @@ func (m *Settings) SizeVT() (n int) {
 	if m.CombineWrites {
 		n += 3
 	}
+	if m.Importer != 0 {
+		n += 10
+	}
+	if m.OpenedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9242,6 +9271,35 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CombineWrites = bool(v != 0)
+		case 810:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Importer", wireType)
+			}
+			m.Importer = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Importer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedMs", wireType)
+			}
+			m.OpenedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16866,6 +16924,35 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CombineWrites = bool(v != 0)
+		case 810:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Importer", wireType)
+			}
+			m.Importer = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Importer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedMs", wireType)
+			}
+			m.OpenedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
