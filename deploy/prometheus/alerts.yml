@@ -46,8 +46,13 @@ groups:
           summary: "Keys that aren't hot are refused at a partition's ceiling."
           runbook: docs/runbooks/alerts.md#heatsinkbystandersrefused
 
+      # Control has series only for the tables that are worst off, and for none with --table-metrics=0. Then this fires without a name.
       - alert: HeatsinkOverBudget
-        expr: sum(rate(heatsink_requests_total{outcome="table-budget"}[2m])) > 1
+        expr: |
+          sum by (table) (rate(heatsink_table_requests_total{outcome="table-budget"}[2m])) > 1
+          or
+          sum(rate(heatsink_requests_total{outcome="table-budget"}[2m])) > 1
+            unless on () count_over_time((sum by (table) (rate(heatsink_table_requests_total{outcome="table-budget"}[2m])) > 1)[15m:1m]) > 12
         for: 15m
         labels: {severity: ticket}
         annotations:

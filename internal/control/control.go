@@ -115,6 +115,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 	s := &service{cfg: cfg, secrets: keys, member: member, peers: elected, backups: store, places: places, level: client.KeepLevel(keys.Folder(cfg.Dir))}
 	relay.service = s
+	s.usage = newUsageFolder(s)
+	wire.RegisterUsageFilesServer(server, s.usage)
 	wire.RegisterControlServer(server, s)
 	wire.RegisterRelayServer(server, relay)
 	wire.RegisterOperatorServer(server, s)

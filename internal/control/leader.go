@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/control/catalog"
 	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
+	"heatsink/internal/control/usage"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/wait"
@@ -36,6 +37,7 @@ type leader struct {
 	backups     *backups.Manager
 	sets        *backups.Sets
 	shipper     *backups.Shipper
+	ledger      atomic.Pointer[usage.Ledger] // nil until the level allows one
 	maps        *mapsSnapshots
 	status      shared[*wire.ClusterStatus]
 	metrics     *metrics

@@ -22,6 +22,7 @@ import (
 	"heatsink/internal/control/catalog"
 	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
+	"heatsink/internal/control/usage"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
@@ -59,6 +60,7 @@ type service struct {
 	level   *client.LevelKeeper
 	backups *backups.Store // nil without --backups
 	places  backups.Places
+	usage   *usage.Folder
 	leader  atomic.Pointer[leader]
 	opening atomic.Pointer[chan struct{}] // closed once the latest term is being served, or has failed to begin
 	time    timekeeper
@@ -96,6 +98,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 		managing.Go(func() { l.backups.Run(ctx) })
 		managing.Go(func() { l.sets.Run(ctx) })
 		managing.Go(func() { l.shipper.Run(ctx) })
+		managing.Go(func() { s.keepLedger(l) })
 		managing.Go(func() { s.member.WatchReach(ctx, term) })
 		s.leader.Store(l)
 		close(opening)
@@ -267,6 +270,7 @@ func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*w
 func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
 	if l := s.leader.Load(); l != nil {
 		l.shipper.CatchUp(ctx, table.Name)
+		l.rememberForLedger(table.Name)
 	}
 	return s.changeTable(ctx, table.Name, func(st *controller.Controller, now time.Duration, call uint64) (*wire.Table, error) {
 		return st.DeleteTable(now, call, table.Name)
@@ -291,7 +295,7 @@ func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wi
 }
 
 func (s *service) ListTables(ctx context.Context, request *wire.ListTablesRequest) (*wire.TableList, error) {
-	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.TableList, error) {
+	list, err := call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.TableList, error) {
 		list := st.ListTables(now, request)
 		if request.WithHealth {
 			st.AddHealth(now, list)
@@ -301,6 +305,10 @@ func (s *service) ListTables(ctx context.Context, request *wire.ListTablesReques
 		}
 		return list, st.CheckComplete(list)
 	})
+	if l := s.leader.Load(); err == nil && request.WithHealth && l != nil && l.ledger.Load() != nil {
+		l.ledger.Load().AddRates(list)
+	}
+	return list, err
 }
 
 func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wire.RoutesList, error) {

@@ -101,6 +101,9 @@ func Run(ctx context.Context, cfg Config) error {
 			Lateness: dispatcher.Lateness, StandAside: aside.hear,
 		}.Run(behind, control)
 	})
+	reporting.Go(func() {
+		client.UsageReporter{Address: address, Level: keeper.Gate, Date: backend.date.Now, Take: backend.meter.TakeUnits}.Run(behind, control)
+	})
 	defer func() { stop(); reporting.Wait() }()
 	slog.Info("router listening", "address", address)
 	return keeper.While(ctx, func(ctx context.Context) error { return door.Serve(ctx, listener) })

@@ -183,7 +183,7 @@ func (ts *tables) run(name string, l *load) {
 // add needs the lock. An index that is being backfilled isn't kept.
 func (ts *tables) add(found *wire.TableRoutes, doubted bool) *table {
 	meta := found.Table
-	t := &table{Table: ts.dispatcher.NewTable(meta.Id, found.Routes, ts.catalog(meta)), meta: meta, counter: ts.meter.Counter(meta.Name), date: ts.date.Now}
+	t := &table{Table: ts.dispatcher.NewTable(meta.Id, found.Routes, ts.catalog(meta)), meta: meta, counter: ts.meter.Counter(meta.Name, meta.Id), date: ts.date.Now}
 	t.latest.Store(meta)
 	t.doubted.Store(doubted)
 	t.inherit(found.Earlier)

@@ -28,12 +28,13 @@ func (c *Tables) Run(ctx context.Context) error {
 		return err
 	}
 	return c.show(list, func(p *page) {
-		p.line("TABLE\tSTATUS\tREAD BUDGET\tWRITE BUDGET\tUNITS/S\tREFUSED/S\tPARTITIONS\tITEMS\tSIZE")
+		p.line("TABLE\tSTATUS\tREAD BUDGET\tWRITE BUDGET\tREAD UNITS/S\tWRITE UNITS/S\tREFUSED/S\tPARTITIONS\tITEMS\tSIZE")
 		for _, t := range list.Tables {
 			if t.LeaderlessPartitions > 0 || t.Requests.Unavailable > 0 {
 				t.Status = "UNAVAILABLE"
 			}
-			p.row(t.Name, t.Status, t.ReadBudget, t.WriteBudget, t.Load, t.Requests.Refused, t.Partitions, t.Items, size(t.Bytes))
+			reads, writes := rates(t.Consumed)
+			p.row(t.Name, t.Status, t.ReadBudget, t.WriteBudget, reads, writes, t.Requests.Refused, t.Partitions, t.Items, size(t.Bytes))
 		}
 		if list.More {
 			p.line("There are more. Give part of a name, or a higher --limit.")
@@ -41,6 +42,14 @@ func (c *Tables) Run(ctx context.Context) error {
 		showIndexes(p, list.Tables)
 		showGlobalIndexes(p, list.Tables)
 	})
+}
+
+// rates returns two cells, which are empty if the rates aren't known.
+func rates(r *inspect.Rates) (reads, writes any) {
+	if r == nil {
+		return "", ""
+	}
+	return r.Reads, r.Writes
 }
 
 func showIndexes(p *page, tables []inspect.Table) {
@@ -56,11 +65,12 @@ func showIndexes(p *page, tables []inspect.Table) {
 
 func showGlobalIndexes(p *page, tables []inspect.Table) {
 	if slices.ContainsFunc(tables, func(t inspect.Table) bool { return len(t.GlobalIndexes) > 0 }) {
-		p.line("\nGLOBAL INDEX\tSTATUS\tREAD BUDGET\tWRITE BUDGET\tUNITS/S\tPARTITIONS\tITEMS\tSIZE\tLAG")
+		p.line("\nGLOBAL INDEX\tSTATUS\tREAD BUDGET\tWRITE BUDGET\tREAD UNITS/S\tWRITE UNITS/S\tPARTITIONS\tITEMS\tSIZE\tLAG")
 	}
 	for _, t := range tables {
 		for _, g := range t.GlobalIndexes {
-			p.row(wire.HiddenName(t.Name, g.Name), g.Status, g.ReadBudget, g.WriteBudget, g.Load, g.Partitions, g.Items, size(g.Bytes), g.Lag.Summary)
+			reads, writes := rates(g.Consumed)
+			p.row(wire.HiddenName(t.Name, g.Name), g.Status, g.ReadBudget, g.WriteBudget, reads, writes, g.Partitions, g.Items, size(g.Bytes), g.Lag.Summary)
 		}
 	}
 }

@@ -24,6 +24,7 @@ import (
 type Commands struct {
 	Status      Status      `cmd:"" help:"Show what is hurting now, and the health of every member."`
 	History     History     `cmd:"" help:"Show who was refused, which keys were hot and what was done, up to a day ago."`
+	Usage       Usage       `cmd:"" help:"Show the units that tables have consumed and been refused, their peaks and their sizes, up to 35 days ago."`
 	Tables      Tables      `cmd:"" help:"List tables, by name or by load."`
 	Partitions  Partitions  `cmd:"" help:"Show a table's partitions."`
 	HotKeys     HotKeys     `cmd:"" help:"Show a table's hottest keys, and how their neighbours fare."`

@@ -34,6 +34,9 @@ func roomNeeded(dir string) int64 {
 	return need
 }
 
+// RoomWanted returns how many bytes other users of the process's folder should leave free: enough for a new member, and as much again.
+func (m *Member) RoomWanted() int64 { return 2 * (roomNeeded("") + 2*m.Bytes()) }
+
 // A room is the free space of the process's folder.
 type room string
 

@@ -65,6 +65,7 @@ type Controller struct {
 	Losses      *Losses
 	Levels      *Levels
 	Escrow      *Escrow
+	Usage       *Usage
 	Maps        Maps
 
 	cfg           Config
@@ -124,6 +125,7 @@ func newController(cfg Config) *Controller {
 	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
 	s.history.allows = s.Levels.allows
 	s.tables = newTableSet(s.out, s.changes)
+	s.Usage = &Usage{tables: s.tables, out: s.out}
 	s.Maps = Maps{tables: s.tables, routes: s.Routes}
 	s.leftovers = &leftovers{dropOrder: s.tables.dropOrder, nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{

@@ -32,6 +32,7 @@
 //   - earlierWrites: the last writes of deleted tables, whose copies the next table of that name must refuse.
 //   - tableSet: the tables, and the tombstones of deleted ones.
 //   - Maps: the tables' maps in portions, as routers load them.
+//   - Usage: the index of the ledger of what tables consume, and their names, tags and sizes as that needs them.
 //   - tallies: what each limited key's tables take, kept up as they change.
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - Limits: whether a call would take an access key's tables past its limits.

@@ -125,16 +125,26 @@ func (h *history) omit(table string) {
 	}
 }
 
-// omittedOf returns how many of a minute's omitted events would be listed for a table, or for all if that is "", and how many more might be.
-func omittedOf(m *wire.Minute, table string) (own, unattributed uint32) {
-	if table == "" {
-		return m.EventsOmitted, 0
+// wantedBy returns whether a request is about a table. The members go by the empty name.
+func wantedBy(request *wire.HistoryRequest) func(table string) bool {
+	viewer := &wire.AccessKey{Tables: request.Patterns}
+	return func(table string) bool {
+		if table == "" { // what befell one may explain any table's trouble, but is for those who rule the cluster
+			return len(viewer.Tables) == 0
+		}
+		return (request.Table == "" || table == request.Table) && (len(viewer.Tables) == 0 || viewer.Covers(table))
 	}
+}
+
+// omittedOf returns how many of a minute's omitted events are wanted, and how many more might be.
+func omittedOf(m *wire.Minute, wanted func(table string) bool) (own, unattributed uint32) {
 	unattributed = m.EventsOmitted
-	for _, n := range m.OmittedByTable {
-		unattributed -= n
+	for table, n := range m.OmittedByTable {
+		if unattributed -= n; wanted(table) {
+			own += n
+		}
 	}
-	return m.OmittedByTable[table] + m.OmittedByTable[""], unattributed
+	return own, unattributed
 }
 
 func (h *history) describe(request *wire.HistoryRequest) *wire.History {
@@ -142,19 +152,20 @@ func (h *history) describe(request *wire.HistoryRequest) *wire.History {
 	if h.worthKeeping() {
 		minutes[h.open.Start] = h.current()
 	}
-	answer, sum := &wire.History{Sum: &wire.Minute{Start: request.From}}, new(traffic.Sum)
+	answer, sum := &wire.History{Sum: &wire.Minute{Start: request.From}, HeededPatterns: true}, new(traffic.Sum)
+	wanted := wantedBy(request)
 	for _, start := range slices.Sorted(maps.Keys(minutes)) {
 		m := minutes[start]
-		part := traffic.Of(request.Table, m.Traffic)
-		// What befell a member may explain any table's trouble.
-		events := slices.DeleteFunc(slices.Clone(m.Events), func(e *wire.Event) bool {
-			return request.Table != "" && e.Table != "" && wire.OwnerOf(e.Table) != request.Table
-		})
+		part, own, unattributed := m.Traffic, m.EventsOmitted, uint32(0)
+		if request.Table != "" || len(request.Patterns) > 0 {
+			part = traffic.Of(wanted, m.Traffic)
+			own, unattributed = omittedOf(m, wanted)
+		}
+		events := slices.DeleteFunc(slices.Clone(m.Events), func(e *wire.Event) bool { return !wanted(wire.OwnerOf(e.Table)) })
 		answer.Minutes = append(answer.Minutes, &wire.MinuteTotals{Start: start, Outcomes: part.GetOutcomes(), Events: uint32(len(events))})
 		if request.From < start+60 && start < request.Until {
 			sum.Add(part, 1)
 			answer.Sum.Events = append(answer.Sum.Events, events...)
-			own, unattributed := omittedOf(m, request.Table)
 			answer.Sum.EventsOmitted += own
 			answer.EventsUnattributed += unattributed
 		}

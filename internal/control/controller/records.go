@@ -27,6 +27,7 @@ const (
 	backupSetsKey        = "backup-sets"
 	shippingKey          = "shipping"
 	forgottenKey         = "forgotten"
+	usageKey             = "usage"
 	decisionsPrefix      = "decisions/"       // a batch's number
 	earlierWritesPrefix  = "earlier-writes/"  // a table's name
 	nodePrefix           = "node/"            // address
@@ -186,6 +187,9 @@ func (s *Controller) load(r record) (err error) {
 	case key == shippingKey:
 		s.Shipping.record = new(wire.ShippingRecord)
 		return s.Shipping.record.UnmarshalVT(value)
+	case key == usageKey:
+		s.Usage.index = new(wire.UsageIndex)
+		return s.Usage.index.UnmarshalVT(value)
 	case key == forgottenKey:
 		return s.decisions.forgotten.UnmarshalVT(value)
 	case prefix+"/" == earlierDatesPrefix:

@@ -45,6 +45,7 @@ type figures struct {
 	indexes                 []*wire.IndexCount // never changed in place
 	feeds                   []*wire.FeedStatus
 	uncompared, hasDisputes bool
+	reported                bool // to this controller, of all its span
 }
 
 // vitals are all that a partition's health depends on, besides its nodes and its ledAt.
@@ -123,7 +124,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		p.deleted, t.doomed = p.deleted || status.Deleted, t.doomed || status.Deleted
 		p.leaderHeard = p.leaderHeard || status.Leading && !status.CatchingUp && status.Route.Term == p.route.Term
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
-			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.HistoryBytes, status.Load, status.Indexes, status.Feeds, status.Uncompared, status.Disputed}
+			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.HistoryBytes, status.Load, status.Indexes, status.Feeds, status.Uncompared, status.Disputed, true}
 			p.history.Note(now, m.window, float64(p.load))
 			seen.wantsCredit = seen.wantsCredit || p.wantsCredit
 		}
@@ -186,7 +187,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	m.placement.Remove(next.id())
 	m.out.delete(partitionKey(next.id()))
 	p.span.Last, p.settings = next.span.Last, max(p.settings, next.settings)
-	p.deleted = p.deleted && next.deleted
+	p.deleted, p.reported = p.deleted && next.deleted, p.reported && next.reported
 	p.listed, p.leaderHeard = p.listed && next.listed, p.leaderHeard && next.leaderHeard
 	p.uncompared, p.hasDisputes = p.uncompared || next.uncompared, p.hasDisputes || next.hasDisputes
 	p.bytes, p.items, p.historyBytes = p.bytes+next.bytes, p.items+next.items, p.historyBytes+next.historyBytes

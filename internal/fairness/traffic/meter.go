@@ -23,6 +23,8 @@ type Meter struct {
 	mu     sync.Mutex
 	active []*Counter // so that idle tables cost nothing
 	sum    Sum        // of keys
+
+	charged []*account // likewise, since the last TakeUnits
 }
 
 // A Counter is one table's part of a Meter. A nil one counts nothing.
@@ -30,10 +32,14 @@ type Counter struct {
 	meter    *Meter
 	table    string
 	outcomes [len(Outcomes{})]atomic.Uint32
+	account  account
+	indexes  sync.Map // the accounts of its global indexes, by ID
 }
 
 // Counter returns a new counter. The Meter refers to it only while it has something to report.
-func (m *Meter) Counter(table string) *Counter { return &Counter{meter: m, table: table} }
+func (m *Meter) Counter(table string, id uint64) *Counter {
+	return &Counter{meter: m, table: table, account: account{table: id}}
+}
 
 // Count counts an answer at the cost of one atomic addition, and returns how many such there have been since the last Take.
 func (c *Counter) Count(outcome wire.Refusal) uint32 {
@@ -75,6 +81,7 @@ func (c *Counter) CountReply(req *wire.Request, reply *wire.Reply) {
 	case reply.Status != wire.Reply_DONE && outcome == wire.Refusal_NOT_REFUSED:
 		outcome = wire.Refusal_UNREACHABLE
 	}
+	c.Refuse(outcome, req.Kind == wire.Request_WRITE, req.Units, req.HalfPrice)
 	if req.Kind != wire.Request_SCAN && (req.Heat > 0 || outcome == wire.Refusal_HOT_KEY && reply.Index == "") { // else it is a key of the index that is hot
 		c.CountHot(outcome, req.Hash, req.Key)
 	} else {

@@ -3,7 +3,7 @@
 // Routers count, since only they see every answer: those that they shed, and those that no node was
 // there to give. A [Meter] does that, and a [Sum] adds its reports up over routers or over time.
 // Each step keeps only the top of its lists, so the figures of a table or key near the end of one may be
-// too low. Totals are exact. Nothing here has a say in what is admitted.
+// too low. Totals are exact, and so are the [Units] that each table consumes, which package control/usage keeps. Nothing here has a say in what is admitted.
 package traffic
 
 import (
@@ -180,15 +180,12 @@ func (s *Sum) Top(n int) *wire.Traffic {
 	return top
 }
 
-// Of returns one table's part of some traffic, with that of its global indexes, or all of it if the name is empty.
-func Of(table string, all *wire.Traffic) *wire.Traffic {
-	if table == "" {
-		return all
-	}
+// Of returns some tables' part of some traffic, with that of their global indexes.
+func Of(wanted func(table string) bool, all *wire.Traffic) *wire.Traffic {
 	part := &wire.Traffic{}
 	var sum Outcomes
 	for _, t := range all.GetTables() {
-		if wire.OwnerOf(t.Table) == table {
+		if wanted(wire.OwnerOf(t.Table)) {
 			for i, n := range OutcomesOf(t.Outcomes) {
 				sum[i] += n
 			}
@@ -196,7 +193,7 @@ func Of(table string, all *wire.Traffic) *wire.Traffic {
 		}
 	}
 	for _, k := range all.GetKeys() {
-		if wire.OwnerOf(k.Table) == table {
+		if wanted(wire.OwnerOf(k.Table)) {
 			part.Keys = append(part.Keys, k)
 		}
 	}

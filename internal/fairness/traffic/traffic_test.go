@@ -13,7 +13,7 @@ import (
 func TestNoAnswerIsLostOrCountedTwice(t *testing.T) {
 	var m Meter
 	var counting sync.WaitGroup
-	c, done := m.Counter("t"), make(chan struct{})
+	c, done := m.Counter("t", 1), make(chan struct{})
 	for outcome := range len(Outcomes{}) {
 		counting.Go(func() {
 			for range 20_000 {
@@ -40,7 +40,7 @@ func TestNoAnswerIsLostOrCountedTwice(t *testing.T) {
 
 func TestAHotKeysSampleIsFairAndColdKeysStayOut(t *testing.T) {
 	var m Meter
-	c := m.Counter("t")
+	c := m.Counter("t", 1)
 	for i := range uint64(200_000) {
 		c.CountReply(&wire.Request{Hash: 100 + i}, &wire.Reply{Status: wire.Reply_DONE})
 		c.CountReply(&wire.Request{Hash: 1, Heat: 1}, &wire.Reply{Status: wire.Reply_UNKNOWN})
@@ -82,7 +82,7 @@ func TestASmallTableInTroubleOutranksThirtyThousandOthers(t *testing.T) {
 func BenchmarkCount(b *testing.B) {
 	for name, heat := range map[string]float32{"cold": 0, "hot": 1} {
 		b.Run(name, func(b *testing.B) {
-			c, req, reply := new(Meter).Counter("t"), &wire.Request{Heat: heat}, &wire.Reply{Status: wire.Reply_DONE}
+			c, req, reply := new(Meter).Counter("t", 1), &wire.Request{Heat: heat}, &wire.Reply{Status: wire.Reply_DONE}
 			for b.Loop() {
 				c.CountReply(req, reply)
 			}

@@ -30,7 +30,7 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 //go:embed web
 var web embed.FS
 
-var calls = []string{inspect.DescribeCluster, inspect.ProbeCluster, inspect.FindTables, inspect.DescribeHeat, inspect.DescribeHistory, inspect.DescribePreparation}
+var calls = []string{inspect.DescribeCluster, inspect.ProbeCluster, inspect.FindTables, inspect.DescribeHeat, inspect.DescribeHistory, inspect.DescribePreparation, inspect.DescribeUsage}
 
 // A Door answers calls that change nothing, as dynamo.Server does.
 type Door interface {

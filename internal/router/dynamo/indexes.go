@@ -16,8 +16,9 @@ type price struct {
 	units   uint32
 	indexes [index.MaxLocal]uint32
 	global  []*wire.FeedUnits // on top of the units. An index may be listed many times
-	half    bool              // they are an eventually consistent read's
-	side    string            // the member in which a transaction repeats each figure
+	write   bool
+	half    bool   // they are an eventually consistent read's
+	side    string // the member in which a transaction repeats each figure
 }
 
 const readUnits, writeUnits = `,"ReadCapacityUnits":`, `,"WriteCapacityUnits":`
@@ -31,14 +32,23 @@ func (p price) appendUnits(out []byte, units uint32) []byte {
 }
 
 // priceOf takes the parts as a WriteResult has them.
-func priceOf(units uint32, indexes []uint32, global ...*wire.FeedUnits) price {
-	p := price{units: units, global: global}
+func priceOf(units uint32, indexes []uint32) price {
+	p := price{units: units}
 	copy(p.indexes[:], indexes)
 	return p
 }
 
+func priceOfWrite(reply *wire.Reply, result *wire.WriteResult) price {
+	p := priceOf(reply.Units, result.IndexUnits)
+	p.global, p.write = result.FeedUnits, true
+	return p
+}
+
+// charge counts a price toward the table's usage, whether or not the client asked what it was.
+func (t *table) charge(p price) { t.Counter().Charge(p.write, p.units, p.half, p.global) }
+
 func (p *price) add(other price) {
-	p.units, p.global, p.side = p.units+other.units, append(p.global, other.global...), other.side
+	p.units, p.global, p.side, p.write = p.units+other.units, append(p.global, other.global...), other.side, other.write
 	for i, units := range other.indexes {
 		p.indexes[i] += units
 	}

@@ -39,8 +39,9 @@ func (c *call) putCapacity(detail request.Capacity, t *table, cost price) {
 	c.put("},")
 }
 
-// finish closes the response of a call on one table.
+// finish closes the response of a call on one table, and charges that.
 func (c *call) finish(detail request.Capacity, t *table, cost price) {
+	t.charge(cost)
 	if detail != request.NoCapacity {
 		c.put(`"ConsumedCapacity":`)
 		c.putCapacity(detail, t, cost)

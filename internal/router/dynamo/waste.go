@@ -131,6 +131,7 @@ func (c *call) weigh(t *table, a account, work int) error {
 		}
 	}
 	t.Counter().Count(refusal.Refusal)
+	t.Counter().Refuse(refusal.Refusal, a.write, 1, false)
 	if c.shed, c.pause = t.refusal(refusal, a.write), wastePause; refusal == overweight {
 		c.pause = overweightPause
 		c.shed.detail = "This router has lately been sent too many requests for this table that come to over 1 MiB with their expression values"

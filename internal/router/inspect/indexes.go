@@ -23,6 +23,7 @@ type GlobalIndex struct {
 	ReadBudget, WriteBudget uint64
 	Partitions              uint32
 	Load                    float32
+	Consumed                *Rates
 	Lag                     Lag
 }
 
@@ -61,7 +62,7 @@ func showGlobalIndexes(t *wire.Table) []GlobalIndex {
 		x, s := g.Definition, g.State
 		shown = append(shown, GlobalIndex{
 			Index: Index{x.Name, x.SortKey, x.Projection.String(), s.Items, s.Bytes}, PartitionKey: x.PartitionKey.Name, Status: s.Status.String(),
-			ReadBudget: s.ReadBudget, WriteBudget: s.WriteBudget, Partitions: s.Partitions, Load: s.Load, Lag: showLag(s.Lag),
+			ReadBudget: s.ReadBudget, WriteBudget: s.WriteBudget, Partitions: s.Partitions, Load: s.Load, Consumed: showRates(s.Consumed), Lag: showLag(s.Lag),
 		})
 	}
 	return shown

@@ -1,4 +1,4 @@
-// Package inspect holds the operator calls that look at the cluster and its history, at its list of tables,
+// Package inspect holds the operator calls that look at the cluster and its history, at its list of tables and their usage,
 // at one table's heat and at an upgrade, and the one that finishes that. The console and the terminal show what they return.
 package inspect
 
@@ -37,7 +37,8 @@ func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeCluster, Needs: dynamo.Cluster}, c.describeCluster)
 	dynamo.Handle(door, dynamo.Operation{Target: FindTables, Needs: dynamo.Anyone}, c.findTables)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeHeat, Needs: dynamo.Admin}, c.describeHeat)
-	dynamo.Handle(door, dynamo.Operation{Target: DescribeHistory, Needs: dynamo.Cluster}, c.describeHistory)
+	dynamo.Handle(door, dynamo.Operation{Target: DescribeHistory, Needs: dynamo.Anyone}, c.describeHistory)
+	dynamo.Handle(door, dynamo.Operation{Target: DescribeUsage, Needs: dynamo.Anyone}, c.describeUsage)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribePreparation, Needs: dynamo.Admin}, c.describePreparation)
 }
 
@@ -213,11 +214,22 @@ type Table struct {
 	Items, Bytes            int64 // the bytes include those of its local indexes
 	Indexes                 []Index
 	GlobalIndexes           []GlobalIndex
-	Load                    float32
+	Load                    float32 // whole units a second, as the ceiling counts them
+	Consumed                *Rates  // as its budgets count them
 
 	// These include its global indexes.
 	Requests                                  Outcomes // a second
 	UnhealthyPartitions, LeaderlessPartitions uint32
+}
+
+// Rates are units a second, over the last ten seconds that routers have reported. They are null while control doesn't know.
+type Rates struct{ Reads, Writes float64 }
+
+func showRates(r *wire.UsageRates) *Rates {
+	if r == nil {
+		return nil
+	}
+	return &Rates{r.Reads, r.Writes}
 }
 
 func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (any, error) {
@@ -232,7 +244,7 @@ func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (
 	for _, t := range list.GetTables() {
 		page.Tables = append(page.Tables, Table{
 			Name: t.Name, Status: t.Status.String(), ReadBudget: t.ReadBudget, WriteBudget: t.WriteBudget,
-			Partitions: t.Partitions, Items: t.Items, Bytes: t.Bytes, Indexes: showIndexes(t), GlobalIndexes: showGlobalIndexes(t), Load: t.Load,
+			Partitions: t.Partitions, Items: t.Items, Bytes: t.Bytes, Indexes: showIndexes(t), GlobalIndexes: showGlobalIndexes(t), Load: t.Load, Consumed: showRates(t.Consumed),
 			Requests: showOutcomes(t.Traffic.GetOutcomes()), UnhealthyPartitions: t.UnhealthyPartitions, LeaderlessPartitions: t.Traffic.GetLeaderless(),
 		})
 	}

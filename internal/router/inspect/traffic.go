@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // Outcomes are requests for items, by what routers answered. Each entry of a batch counts as one.
@@ -42,7 +43,8 @@ func (t TableTraffic) Hurting() bool {
 
 // A HotKey is one that its leader ranked as hot. Above a few hundred requests a second, its figures come from a sample.
 type HotKey struct {
-	Table, Hash       string
+	Table             string
+	Hash              string // only for an admin, since with hashes one could aim keys at a partition
 	Name              string // only for a caller who may read
 	Requests, Refused float64
 }
@@ -61,7 +63,10 @@ func showTraffic(t *wire.Traffic, caller *wire.AccessKey) Traffic {
 		shown.Tables = append(shown.Tables, TableTraffic{table.Table, showOutcomes(table.Outcomes), table.Leaderless})
 	}
 	for _, k := range t.GetKeys() {
-		key := HotKey{Table: k.Table, Hash: keyspace.Format(k.Hash), Requests: k.Requests, Refused: k.Refused}
+		key := HotKey{Table: k.Table, Requests: k.Requests, Refused: k.Refused}
+		if caller.Admin {
+			key.Hash = keyspace.Format(k.Hash)
+		}
 		if caller.Read {
 			key.Name = k.Name
 		}
@@ -78,6 +83,7 @@ type Period struct {
 
 // History is the answer to DescribeHistory. It goes by whole minutes, and leaves out
 // those in which nothing was refused, no key was hot and nothing was done.
+// A caller who doesn't rule the cluster sees only the tables that its patterns match.
 type History struct {
 	From, Until   int64
 	Traffic       Traffic // in requests
@@ -107,16 +113,29 @@ func (c calls) describeHistory(ctx context.Context, scope dynamo.Scope, in *Peri
 	until := cmp.Or(in.Until, c.Clock().Now().Unix()+1)
 	from := cmp.Or(in.From, until-hour)
 	from, until = from/minute*minute, (until+minute-1)/minute*minute
-	h, err := c.Control().DescribeHistory(ctx, &wire.HistoryRequest{From: from, Until: until, Table: in.OnlyTable})
+	if err := mayAskAbout(scope.Caller, in.OnlyTable); err != nil {
+		return nil, err
+	}
+	request := &wire.HistoryRequest{From: from, Until: until, Table: in.OnlyTable}
+	if !scope.Caller.RulesCluster() {
+		request.Patterns = scope.Caller.Tables
+	}
+	h, err := c.Control().DescribeHistory(ctx, request)
 	if err != nil {
 		return nil, err
+	} else if !scope.Caller.RulesCluster() && !h.HeededPatterns {
+		return nil, needsUpgrade(level.Usage)
 	}
 	shown := History{
 		From: from, Until: until, Traffic: showTraffic(h.Sum.GetTraffic(), scope.Caller),
 		Events: []Event{}, EventsOmitted: h.Sum.GetEventsOmitted(), EventsUnattributed: h.EventsUnattributed, Minutes: []Minute{},
 	}
 	for _, e := range h.Sum.GetEvents() {
-		shown.Events = append(shown.Events, Event{e.Time, strings.ToLower(e.Kind.String()), e.Table, e.Text})
+		kind := strings.ToLower(e.Kind.String())
+		if !scope.Caller.Admin { // it has hashes
+			e.Text = kind
+		}
+		shown.Events = append(shown.Events, Event{e.Time, kind, e.Table, e.Text})
 	}
 	for _, m := range h.Minutes {
 		shown.Minutes = append(shown.Minutes, Minute{m.Start, showOutcomes(m.Outcomes), m.Events})

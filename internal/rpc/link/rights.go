@@ -35,6 +35,7 @@ var callers = map[string][]secrets.Role{
 	wire.Control_ServiceDesc.ServiceName:     {secrets.Router},
 	wire.Relay_ServiceDesc.ServiceName:       {secrets.Control},
 	wire.Catalog_ServiceDesc.ServiceName:     {secrets.Control},
+	wire.UsageFiles_ServiceDesc.ServiceName:  {secrets.Control},
 	wire.Node_ServiceDesc.ServiceName:        {secrets.Control, secrets.Router}, // and see MayOrder
 	wire.BackupAgent_ServiceDesc.ServiceName: {secrets.Control},
 	wire.Operator_ServiceDesc.ServiceName:    {secrets.Operator},

@@ -35,6 +35,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Control_Report_FullMethodName             = "/heatsink.v1.Control/Report"
 	Control_ReportMember_FullMethodName       = "/heatsink.v1.Control/ReportMember"
+	Control_ReportUsage_FullMethodName        = "/heatsink.v1.Control/ReportUsage"
 	Control_ConfirmSpare_FullMethodName       = "/heatsink.v1.Control/ConfirmSpare"
 	Control_CreateTable_FullMethodName        = "/heatsink.v1.Control/CreateTable"
 	Control_UpdateTable_FullMethodName        = "/heatsink.v1.Control/UpdateTable"
@@ -64,6 +65,7 @@ const (
 	Control_DeleteBackupSet_FullMethodName    = "/heatsink.v1.Control/DeleteBackupSet"
 	Control_DescribeCluster_FullMethodName    = "/heatsink.v1.Control/DescribeCluster"
 	Control_DescribeHistory_FullMethodName    = "/heatsink.v1.Control/DescribeHistory"
+	Control_DescribeUsage_FullMethodName      = "/heatsink.v1.Control/DescribeUsage"
 	Control_Upgrade_FullMethodName            = "/heatsink.v1.Control/Upgrade"
 	Control_ChangeNode_FullMethodName         = "/heatsink.v1.Control/ChangeNode"
 	Control_MovePartition_FullMethodName      = "/heatsink.v1.Control/MovePartition"
@@ -80,6 +82,7 @@ const (
 type ControlClient interface {
 	Report(ctx context.Context, in *NodeReport, opts ...grpc.CallOption) (*NodeReportAck, error)
 	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*MemberReportAck, error)
+	ReportUsage(ctx context.Context, in *UsageReport, opts ...grpc.CallOption) (*UsageReportAck, error)
 	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
 	ConfirmSpare(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
@@ -120,6 +123,7 @@ type ControlClient interface {
 	DeleteBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error)
 	DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 	DescribeHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*History, error)
+	DescribeUsage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*UsagePage, error)
 	// Upgrade says who runs what, and raises the level if asked to.
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
 	ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error)
@@ -159,6 +163,16 @@ func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MemberReportAck)
 	err := c.cc.Invoke(ctx, Control_ReportMember_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ReportUsage(ctx context.Context, in *UsageReport, opts ...grpc.CallOption) (*UsageReportAck, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UsageReportAck)
+	err := c.cc.Invoke(ctx, Control_ReportUsage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -455,6 +469,16 @@ func (c *controlClient) DescribeHistory(ctx context.Context, in *HistoryRequest,
 	return out, nil
 }
 
+func (c *controlClient) DescribeUsage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*UsagePage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UsagePage)
+	err := c.cc.Invoke(ctx, Control_DescribeUsage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(UpgradeStatus)
@@ -541,6 +565,7 @@ func (c *controlClient) RejectSplit(ctx context.Context, in *SplitCall, opts ...
 type ControlServer interface {
 	Report(context.Context, *NodeReport) (*NodeReportAck, error)
 	ReportMember(context.Context, *MemberReport) (*MemberReportAck, error)
+	ReportUsage(context.Context, *UsageReport) (*UsageReportAck, error)
 	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
 	ConfirmSpare(context.Context, *Identity) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
@@ -581,6 +606,7 @@ type ControlServer interface {
 	DeleteBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error)
 	DescribeCluster(context.Context, *Empty) (*ClusterStatus, error)
 	DescribeHistory(context.Context, *HistoryRequest) (*History, error)
+	DescribeUsage(context.Context, *UsageRequest) (*UsagePage, error)
 	// Upgrade says who runs what, and raises the level if asked to.
 	Upgrade(context.Context, *UpgradeRequest) (*UpgradeStatus, error)
 	ChangeNode(context.Context, *NodeChange) (*NodeStatus, error)
@@ -611,6 +637,9 @@ func (UnimplementedControlServer) Report(context.Context, *NodeReport) (*NodeRep
 }
 func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*MemberReportAck, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportMember not implemented")
+}
+func (UnimplementedControlServer) ReportUsage(context.Context, *UsageReport) (*UsageReportAck, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportUsage not implemented")
 }
 func (UnimplementedControlServer) ConfirmSpare(context.Context, *Identity) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmSpare not implemented")
@@ -699,6 +728,9 @@ func (UnimplementedControlServer) DescribeCluster(context.Context, *Empty) (*Clu
 func (UnimplementedControlServer) DescribeHistory(context.Context, *HistoryRequest) (*History, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeHistory not implemented")
 }
+func (UnimplementedControlServer) DescribeUsage(context.Context, *UsageRequest) (*UsagePage, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeUsage not implemented")
+}
 func (UnimplementedControlServer) Upgrade(context.Context, *UpgradeRequest) (*UpgradeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
 }
@@ -776,6 +808,24 @@ func _Control_ReportMember_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).ReportMember(ctx, req.(*MemberReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ReportUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UsageReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ReportUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ReportUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ReportUsage(ctx, req.(*UsageReport))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1302,6 +1352,24 @@ func _Control_DescribeHistory_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_DescribeUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DescribeUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DescribeUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DescribeUsage(ctx, req.(*UsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(UpgradeRequest)
 	if err := dec(in); err != nil {
@@ -1462,6 +1530,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Control_ReportMember_Handler,
 		},
 		{
+			MethodName: "ReportUsage",
+			Handler:    _Control_ReportUsage_Handler,
+		},
+		{
 			MethodName: "ConfirmSpare",
 			Handler:    _Control_ConfirmSpare_Handler,
 		},
@@ -1576,6 +1648,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DescribeHistory",
 			Handler:    _Control_DescribeHistory_Handler,
+		},
+		{
+			MethodName: "DescribeUsage",
+			Handler:    _Control_DescribeUsage_Handler,
 		},
 		{
 			MethodName: "Upgrade",

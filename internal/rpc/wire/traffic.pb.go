@@ -721,9 +721,10 @@ func (x *Event) GetText() string {
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Seconds since 1970. A minute counts if any of it lies between them.
-	From          int64  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Until         int64  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
-	Table         string `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"` // empty for all
+	From          int64    `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         int64    `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Table         string   `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`       // empty for all
+	Patterns      []string `protobuf:"bytes,4,rep,name=patterns,proto3" json:"patterns,omitempty"` // if any: only the tables that these match, and nothing about members
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,11 +780,19 @@ func (x *HistoryRequest) GetTable() string {
 	return ""
 }
 
+func (x *HistoryRequest) GetPatterns() []string {
+	if x != nil {
+		return x.Patterns
+	}
+	return nil
+}
+
 type History struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Sum                *Minute                `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`                                                          // of the minutes asked for
 	Minutes            []*MinuteTotals        `protobuf:"bytes,2,rep,name=minutes,proto3" json:"minutes,omitempty"`                                                  // of all that are kept, oldest first
 	EventsUnattributed uint32                 `protobuf:"varint,3,opt,name=events_unattributed,json=eventsUnattributed,proto3" json:"events_unattributed,omitempty"` // if one table was asked for: the omitted events that may be any table's
+	HeededPatterns     bool                   `protobuf:"varint,4,opt,name=heeded_patterns,json=heededPatterns,proto3" json:"heeded_patterns,omitempty"`             // release 0.4 doesn't
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -837,6 +846,13 @@ func (x *History) GetEventsUnattributed() uint32 {
 		return x.EventsUnattributed
 	}
 	return 0
+}
+
+func (x *History) GetHeededPatterns() bool {
+	if x != nil {
+		return x.HeededPatterns
+	}
+	return false
 }
 
 type MinuteTotals struct {
@@ -971,15 +987,17 @@ const file_traffic_proto_rawDesc = "" +
 	"\x05MERGE\x10\x01\x12\b\n" +
 	"\x04MOVE\x10\x02\x12\n" +
 	"\n" +
-	"\x06MEMBER\x10\x03\"P\n" +
+	"\x06MEMBER\x10\x03\"l\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\tR\x05table\"\x96\x01\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12\x1a\n" +
+	"\bpatterns\x18\x04 \x03(\tR\bpatterns\"\xbf\x01\n" +
 	"\aHistory\x12%\n" +
 	"\x03sum\x18\x01 \x01(\v2\x13.heatsink.v1.MinuteR\x03sum\x123\n" +
 	"\aminutes\x18\x02 \x03(\v2\x19.heatsink.v1.MinuteTotalsR\aminutes\x12/\n" +
-	"\x13events_unattributed\x18\x03 \x01(\rR\x12eventsUnattributed\"X\n" +
+	"\x13events_unattributed\x18\x03 \x01(\rR\x12eventsUnattributed\x12'\n" +
+	"\x0fheeded_patterns\x18\x04 \x01(\bR\x0eheededPatterns\"X\n" +
 	"\fMinuteTotals\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\x01R\boutcomes\x12\x16\n" +

@@ -241,6 +241,11 @@ func (m *HistoryRequest) CloneVT() *HistoryRequest {
 	r.From = m.From
 	r.Until = m.Until
 	r.Table = m.Table
+	if rhs := m.Patterns; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Patterns = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -259,6 +264,7 @@ func (m *History) CloneVT() *History {
 	r := new(History)
 	r.Sum = m.Sum.CloneVT()
 	r.EventsUnattributed = m.EventsUnattributed
+	r.HeededPatterns = m.HeededPatterns
 	if rhs := m.Minutes; rhs != nil {
 		tmpContainer := make([]*MinuteTotals, len(rhs))
 		for k, v := range rhs {
@@ -641,6 +647,15 @@ func (this *HistoryRequest) EqualVT(that *HistoryRequest) bool {
 	if this.Table != that.Table {
 		return false
 	}
+	if len(this.Patterns) != len(that.Patterns) {
+		return false
+	}
+	for i, vx := range this.Patterns {
+		vy := that.Patterns[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -678,6 +693,9 @@ func (this *History) EqualVT(that *History) bool {
 		}
 	}
 	if this.EventsUnattributed != that.EventsUnattributed {
+		return false
+	}
+	if this.HeededPatterns != that.HeededPatterns {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1336,6 +1354,15 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Patterns) > 0 {
+		for iNdEx := len(m.Patterns) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Patterns[iNdEx])
+			copy(dAtA[i:], m.Patterns[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Patterns[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.Table) > 0 {
 		i -= len(m.Table)
 		copy(dAtA[i:], m.Table)
@@ -1385,6 +1412,16 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeededPatterns {
+		i--
+		if m.HeededPatterns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.EventsUnattributed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventsUnattributed))
@@ -1716,6 +1753,12 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Patterns) > 0 {
+		for _, s := range m.Patterns {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1738,6 +1781,9 @@ func (m *History) SizeVT() (n int) {
 	}
 	if m.EventsUnattributed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EventsUnattributed))
+	}
+	if m.HeededPatterns {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3470,6 +3516,38 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Table = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patterns", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Patterns = append(m.Patterns, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3610,6 +3688,26 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeededPatterns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeededPatterns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,6 +53,8 @@ const (
 	ProvenKeepers Level = 5 // the escrow's keepers prove their disks, which can end a roll call
 	BasedDeposits Level = 5 // a large deposit is a base and a difference
 
+	Usage Level = 5 // routers report what tables consume, and the catalog has the index of that ledger
+
 	latest Level = 5
 )
 
@@ -119,6 +121,9 @@ var introduced = map[Level][]string{
 		// Exports and imports.
 		"Settings.importer", "Settings.opened_ms", "Table.opened_ms", "Request.importer", "Reply.fenced",
 		"Backup.transfer", "Restore.imported", "BackupJob.EXPORTING",
+
+		// Usage, and a team's history. These need no gate: nothing of them is stored, and the router sees if release 0.4 has ignored the patterns.
+		"Table.consumed", "IndexState.consumed", "HistoryRequest.patterns", "History.heeded_patterns",
 
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed", "BackupSetRecord.scattered",

@@ -61,7 +61,7 @@ func switchCertificates(dir string) error {
 			return err
 		}
 	}
-	return syncFolder(dir)
+	return SyncFolder(dir)
 }
 
 // Export writes to another folder only what the role needs, or brings such a folder up to date.

@@ -5,6 +5,7 @@ import { showCluster } from "./cluster.js";
 import { showHistory } from "./history.js";
 import { showBusiest, showTable } from "./table.js";
 import { showTables } from "./tables.js";
+import { showUsage } from "./usage.js";
 
 const $ = selector => document.querySelector(selector);
 
@@ -23,11 +24,12 @@ function show() {
   const [, chosen, name, ...more] = location.hash.split("/");
   const section = chosen || (session.RulesCluster ? "cluster" : "tables");
   for (const link of document.querySelectorAll("nav a")) link.setAttribute("aria-current", link.hash === `#/${section}`);
-  for (const page of ["cluster", "history"]) $(`nav a[href="#/${page}"]`).hidden = !session.RulesCluster;
+  $('nav a[href="#/cluster"]').hidden = !session.RulesCluster;
   $("#who").textContent = session.Id;
   const page = { root: $("main"), signal: showing.signal, session };
   if (section === "cluster") showCluster(page);
   else if (section === "history") showHistory(page, name, ...more);
+  else if (section === "usage") showUsage(page, name);
   else if (section === "busiest") showBusiest(page);
   else if (name) showTable(page, [name, ...more].join("/"));
   else showTables(page);

@@ -70,7 +70,7 @@ function view({ root, signal, session }, name) {
       .filter(s => s.Time >= heat.Until - history);
 
     body.hidden = false;
-    update(head, title(name, heat, verdict(heat, seconds), session.RulesCluster && el("a", { href: `#/history/0/0/${TableName}` }, "History")), tiles(heat, seconds),
+    update(head, title(name, heat, verdict(heat, seconds), [el("a", { href: `#/history/0/0/${TableName}` }, "History"), el("a", { href: `#/usage/${new URLSearchParams({ table: name })}` }, "Usage")]), tiles(heat, seconds),
       IndexName && notice("faint", "This is a global index of ", tableLink(TableName), ", whose page says how far behind it is."),
       event && notice("faint", `This table is ${announced(event)}`),
       heat.Causes.map(cause => notice("warn", `Requests are refused because ${cause.Text}.`)),
