@@ -56,7 +56,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "A table's ordinary traffic is over its budget."
+          summary: 'The ordinary traffic of {{ or $labels.table "a table" }} is over its budget.'
           runbook: docs/runbooks/alerts.md#heatsinkoverbudget
 
       - alert: HeatsinkRequestsSlow

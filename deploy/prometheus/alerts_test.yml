@@ -99,7 +99,22 @@ tests:
       - {series: 'heatsink_requests_total{outcome="hot-key"}', values: 0+900000x40}
     alert_rule_test: [{alertname: HeatsinkBystandersRefused, eval_time: 40m}]
 
-  - name: HeatsinkOverBudget fires
+  - name: HeatsinkOverBudget fires once for each table, through an election of control
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_requests_total{outcome="table-budget"}', values: 0+600x40}
+      - {series: 'heatsink_table_requests_total{instance="a",table="scores",outcome="table-budget"}', values: 0+600x9 stale}
+      - {series: 'heatsink_table_requests_total{instance="b",table="scores",outcome="table-budget"}', values: _x9 0+600x31}
+      - {series: 'heatsink_table_requests_total{instance="b",table="match",outcome="hot-key"}', values: 0+600x40}
+    alert_rule_test:
+      - alertname: HeatsinkOverBudget
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: ticket, table: scores}
+            exp_annotations:
+              summary: "The ordinary traffic of scores is over its budget."
+              runbook: docs/runbooks/alerts.md#heatsinkoverbudget
+  - name: and without a name if no metric has one
     interval: 1m
     input_series:
       - {series: 'heatsink_requests_total{outcome="table-budget"}', values: 0+600x40}
@@ -109,7 +124,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations:
-              summary: "A table's ordinary traffic is over its budget."
+              summary: "The ordinary traffic of a table is over its budget."
               runbook: docs/runbooks/alerts.md#heatsinkoverbudget
   - name: but not for five minutes over
     interval: 1m

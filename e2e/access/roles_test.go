@@ -51,6 +51,7 @@ func TestEachRoleGetsOnlyThroughItsOwnDoors(t *testing.T) {
 		try(toControl, wire.Control_ServiceDesc, secrets.Router)
 		try(toControl, wire.Catalog_ServiceDesc, secrets.Control)
 		try(toControl, wire.Relay_ServiceDesc, secrets.Control)
+		try(toControl, wire.UsageFiles_ServiceDesc, secrets.Control)
 		try(toControl, wire.Operator_ServiceDesc, secrets.Operator)
 		try(toNode, wire.Node_ServiceDesc, secrets.Control)
 		try(toNode, wire.BackupAgent_ServiceDesc, secrets.Control)

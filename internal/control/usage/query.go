@@ -83,7 +83,7 @@ func (q *query) noteKnownGaps(now int64) {
 	}
 	next := floor(began, hour)
 	for _, h := range index.Hours {
-		if h.File != nil { // no control process was elected in the hours that have none
+		if h.File != nil || h.Gaps&wire.UsageGap_FILE.Bit() != 0 { // no control process was elected in the others
 			q.noteGap(wire.UsageGap_SIZE, next, h.StartMs)
 			next = max(next, h.StartMs+hour)
 		}

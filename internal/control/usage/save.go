@@ -98,6 +98,7 @@ func periodAt(periods *[]*wire.UsagePeriod, start int64) *wire.UsagePeriod {
 func (d *draft) openDay(ctx context.Context, period *wire.UsagePeriod) (*labels, error) {
 	file, err := d.files.get(ctx, period.File)
 	if errors.Is(err, errLost) { // its hours' rows mean nothing without it
+		period.File = nil
 		for _, h := range d.index.Hours {
 			if floor(h.StartMs, day) == period.StartMs {
 				giveUp(h, err)

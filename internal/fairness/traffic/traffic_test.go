@@ -89,3 +89,43 @@ func BenchmarkCount(b *testing.B) {
 		})
 	}
 }
+
+func TestNoUnitIsLostOrCountedTwice(t *testing.T) {
+	var m Meter
+	var charging sync.WaitGroup
+	c, done := m.Counter("t", 1), make(chan struct{})
+	for range 4 {
+		charging.Go(func() {
+			for range 10_000 {
+				c.Charge(false, 1, true, nil)
+				c.Charge(true, 2, false, []*wire.FeedUnits{{Index: 2, Units: 3}})
+				c.CountReply(&wire.Request{Kind: wire.Request_WRITE, Units: 4}, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_TABLE_BUDGET})
+				c.Refuse(wire.Refusal_HOT_KEY, false, 1, false)
+				c.Refuse(wire.Refusal_BUSY, false, 1, false)
+			}
+		})
+	}
+	go func() { charging.Wait(); close(done) }()
+	var sums [3]Units
+	for last := false; !last; {
+		select {
+		case <-done:
+			last = true
+		default:
+		}
+		slot := m.TakeUnits()
+		for i, n := range slot.Halves {
+			sums[slot.Tables[i/len(Units{})]][i%len(Units{})] += n
+		}
+	}
+	if want := [3]Units{1: {40_000, 160_000, 80_000, 320_000, 320_000}, 2: {Writes: 240_000}}; sums != want {
+		t.Errorf("got %v, not %v", sums, want)
+	}
+}
+
+func BenchmarkCharge(b *testing.B) {
+	c := new(Meter).Counter("t", 1)
+	for b.Loop() {
+		c.Charge(false, 1, true, nil)
+	}
+}
