@@ -21,6 +21,7 @@ import (
 	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/router/inspect"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 // A receipt is what clients have been told that they consumed.
@@ -28,7 +29,7 @@ type receipt struct {
 	mu         sync.Mutex
 	units      map[string][2]float64 // read and written, by table or global index
 	throttled  float64               // reads of blue.small
-	answers    int
+	answers    int                   // for red.match
 	unanswered int
 }
 
@@ -54,9 +55,7 @@ func purchases(n int) []purchase {
 		return it
 	}
 	absent, never := object{"pk": object{"S": "absent"}}, "attribute_exists(pk)"
-	small := purchase{call: "GetItem", in: object{"TableName": "blue.small", "Key": key(0), "ConsistentRead": true}}
 	return []purchase{
-		small, small, small,
 		{call: "PutItem", in: object{"TableName": table, "Item": item(0)}},
 		{call: "GetItem", in: object{"TableName": table, "Key": key(0), "ConsistentRead": n%2 == 0}},
 		{call: "DeleteItem", in: object{"TableName": table, "Key": key(100)}},
@@ -99,7 +98,10 @@ func (r *receipt) buy(c *client.Client, router int, p purchase) {
 		}
 		add(cost.TableName, cost.CapacityUnits)
 	}
-	switch r.answers++; {
+	if p.in["TableName"] != "blue.small" {
+		r.answers++
+	}
+	switch {
 	case answer.Outcome == client.NoAnswer:
 		r.unanswered++
 	case answer.Outcome.OverLimit() && p.in["TableName"] == "blue.small":
@@ -112,7 +114,7 @@ func (r *receipt) buy(c *client.Client, router int, p purchase) {
 // goOn waits for more answers.
 func (r *receipt) goOn(t *testing.T) {
 	count := func() int { r.mu.Lock(); defer r.mu.Unlock(); return r.answers }
-	wanted := count() + 300
+	wanted := count() + 100
 	eventually(t, func() error { return lacks(fmt.Sprint("more answers: ", count() >= wanted), "true") })
 }
 
@@ -161,6 +163,14 @@ func TestUsageIsWhatClientsWereToldThroughFailures(t *testing.T) {
 			}
 		}
 	})
+	for caller := range 30 {
+		buyer.Go(func() {
+			for n := 0; wait.For(buying, 100*time.Millisecond); n++ {
+				key := object{"pk": object{"S": fmt.Sprint(caller, "-", n)}}
+				r.buy(s.client, n, purchase{call: "GetItem", in: object{"TableName": "blue.small", "Key": key, "ConsistentRead": true}})
+			}
+		})
+	}
 	const at = "4000000000000000"
 	r.goOn(t)
 	s.await("split red.match --at "+at, "starts at")
@@ -175,6 +185,7 @@ func TestUsageIsWhatClientsWereToldThroughFailures(t *testing.T) {
 	r.goOn(t)
 	s.MemberAt(ask[inspect.Cluster](s, "status").Elected).Kill()
 	r.goOn(t)
+	s.await("history", "blue.small") // it has been throttled
 	stop()
 	buyer.Wait()
 	s.await("usage", "red.match")
