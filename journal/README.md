@@ -127,6 +127,7 @@ wrong answers don't suffer from that. Latencies do.
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
 - [false-reports](false-reports.md): control calls back before a report changes the catalog
 - [console](console.md)
+- [usage](usage.md): routers count, and control keeps 25 million table-hours in files beside the catalog, each counted once
 - [a-first-reading](a-first-reading.md): where a newcomer stumbled over the manual, and what was checked against the code
 - [words](words.md): what the code and the journal call things
 - [changes-in-0.2](changes-in-0.2.md)

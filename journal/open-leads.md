@@ -53,7 +53,14 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - An election restarts the bases that are being made. A stuck export holds up all pruning. Nothing notices a lost file before a restore, or prunes a dead cluster's.
 - `restore-all` exits 0 when it leaves out a table that was deleted after the time, if its history had ended before, as when the store was down. It names the table.
 - [A smear](bugs/d781-clocks-that-were-ahead-hide-writes.md#restorable-again) has not met faults, splits, streams' readers or the simulation. A cluster whose clocks were ahead from its first start gets none.
-- `heatsink tables` shows whole units beside a budget that eventual reads pay half of. The bound of 110% was not tried at 40,000, idle tables were measured at 3,000, and an import into an on-demand table is no longer split beforehand. The Kubernetes files and the Dockerfile have changed, and were not run. There is no gzip, CORS or PROXY protocol.
+- The bound of 110% was not tried at 40,000, idle tables were measured at 3,000, and an import into an on-demand table is no longer split beforehand. The Kubernetes files and the Dockerfile have changed, and were not run. There is no gzip, CORS or PROXY protocol.
+
+## Usage
+
+- [The ledger](usage.md) was timed with generated data in one process, not with 30,000 real tables or 200 routers. A query of 35 days makes 850 MB of garbage in control, and a key may ask for one after another.
+- A router that serves on while it reaches no control process is marked as missing for an hour, and later hours only once it returns. If the catalog goes back to a copy from when no router ran, the hours since are marked `size`, though their units are lost too.
+- A write that a client repeats after it was answered is counted twice, as its `ConsumedCapacity` is. No reply says that it is a replay.
+- A team's `history` has only the minutes in which its tables were among the cluster's 20 worst or 20 busiest.
 
 ## Limits that could be lifted
 

@@ -6,6 +6,7 @@ import { bytes, count, moment } from "./format.js";
 import { legend } from "./plot.js";
 
 const hour = 3600;
+const freshFor = 60000;
 const shown = 100;
 const longestPage = 10000;
 const periods = [["A day", 24], ["A week", 7 * 24], ["35 days", 35 * 24]];
@@ -41,9 +42,12 @@ export function showUsage({ root, signal }, parameters = "") {
   const name = row => (asked.by
     ? el("a", { href: link({ by: "", tag: asked.by, value: row.Name }) }, row.Name || el("span.faint", null, "(none)"))
     : el("a", { href: link({ table: row.Name }) }, row.Name));
-  poll(signal, 60000, async () => {
+  let staleAt = 0; // the polls are more frequent, so that a tab is filled as soon as it is looked at
+  poll(signal, 1000, async () => {
+    if (Date.now() < staleAt) return;
     const totals = await call("DescribeUsage", { ...query(), ByTag: asked.by, Busiest: true, Limit: shown }, signal);
     const hourly = await call("DescribeUsage", { ...query(), Together: true, Hourly: true, Limit: longestPage }, signal);
+    staleAt = Date.now() + freshFor;
     update(figures,
       totals.Gaps.filter(gap => gap.Kind !== "unfinished").map(gap => notice("warn", `Incomplete from ${moment(gap.From)} to ${moment(gap.Until)}: ${gap.Why}.`)),
       card("Units by the hour", legend(["good", "consumed"], ["refused", "refused"], ["warn", "incomplete"]), timeline(hourly)),
