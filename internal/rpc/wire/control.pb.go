@@ -494,6 +494,7 @@ type Table struct {
 	// Only in a list that asked for health.
 	Traffic             *TableTraffic `protobuf:"bytes,90,opt,name=traffic,proto3" json:"traffic,omitempty"` // a second
 	UnhealthyPartitions uint32        `protobuf:"varint,91,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
+	Consumed            *UsageRates   `protobuf:"bytes,820,opt,name=consumed,proto3" json:"consumed,omitempty"` // absent while control doesn't know
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -787,6 +788,13 @@ func (x *Table) GetUnhealthyPartitions() uint32 {
 	return 0
 }
 
+func (x *Table) GetConsumed() *UsageRates {
+	if x != nil {
+		return x.Consumed
+	}
+	return nil
+}
+
 // A GlobalIndex keeps its entries in a hidden table, which control makes and changes to agree with this.
 type GlobalIndex struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -893,6 +901,7 @@ type IndexState struct {
 	Partitions    uint32                 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	Load          float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`
 	Lag           *IndexLag              `protobuf:"bytes,8,opt,name=lag,proto3" json:"lag,omitempty"`
+	Consumed      *UsageRates            `protobuf:"bytes,820,opt,name=consumed,proto3" json:"consumed,omitempty"` // as in Table
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +995,13 @@ func (x *IndexState) GetLoad() float32 {
 func (x *IndexState) GetLag() *IndexLag {
 	if x != nil {
 		return x.Lag
+	}
+	return nil
+}
+
+func (x *IndexState) GetConsumed() *UsageRates {
+	if x != nil {
+		return x.Consumed
 	}
 	return nil
 }
@@ -4904,7 +4920,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\x1a\x0eshipping.proto\x1a\fstream.proto\x1a\rtraffic.proto\x1a\x0etransfer.proto\"\xc4\x01\n" +
+	"node.proto\x1a\rrequest.proto\x1a\x0eshipping.proto\x1a\fstream.proto\x1a\rtraffic.proto\x1a\x0etransfer.proto\x1a\vusage.proto\"\xc4\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tshared_id\x18\b \x01(\fR\bsharedId\x12\x1a\n" +
@@ -4916,7 +4932,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd0\f\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x86\r\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -4961,7 +4977,8 @@ const file_control_proto_rawDesc = "" +
 	"mapVersion\x120\n" +
 	"\bindex_of\x18\xfb\x01 \x01(\v2\x14.heatsink.v1.IndexOfR\aindexOf\x123\n" +
 	"\atraffic\x18Z \x01(\v2\x19.heatsink.v1.TableTrafficR\atraffic\x121\n" +
-	"\x14unhealthy_partitions\x18[ \x01(\rR\x13unhealthyPartitions\x1a7\n" +
+	"\x14unhealthy_partitions\x18[ \x01(\rR\x13unhealthyPartitions\x124\n" +
+	"\bconsumed\x18\xb4\x06 \x01(\v2\x17.heatsink.v1.UsageRatesR\bconsumed\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
@@ -4987,7 +5004,7 @@ const file_control_proto_rawDesc = "" +
 	"ALLOCATING\x10\x00\x12\x0f\n" +
 	"\vBACKFILLING\x10\x01\x12\t\n" +
 	"\x05READY\x10\x02\x12\f\n" +
-	"\bDROPPING\x10\x03\"\xa6\x02\n" +
+	"\bDROPPING\x10\x03\"\xdc\x02\n" +
 	"\n" +
 	"IndexState\x12\x18\n" +
 	"\awarming\x18n \x01(\bR\awarming\x121\n" +
@@ -5001,7 +5018,8 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x18\x06 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
 	"\x04load\x18\a \x01(\x02R\x04load\x12'\n" +
-	"\x03lag\x18\b \x01(\v2\x15.heatsink.v1.IndexLagR\x03lag\"|\n" +
+	"\x03lag\x18\b \x01(\v2\x15.heatsink.v1.IndexLagR\x03lag\x124\n" +
+	"\bconsumed\x18\xb4\x06 \x01(\v2\x17.heatsink.v1.UsageRatesR\bconsumed\"|\n" +
 	"\bIndexLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tbehind_ms\x18\x02 \x01(\x03R\bbehindMs\x12#\n" +
@@ -5387,10 +5405,11 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18F \x01(\tR\x04node\x12\x10\n" +
 	"\x03via\x18G \x01(\tR\x03via\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xb3\x14\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xbd\x15\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12G\n" +
-	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x1c.heatsink.v1.MemberReportAck\x129\n" +
+	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x1c.heatsink.v1.MemberReportAck\x12D\n" +
+	"\vReportUsage\x12\x18.heatsink.v1.UsageReport\x1a\x1b.heatsink.v1.UsageReportAck\x129\n" +
 	"\fConfirmSpare\x12\x15.heatsink.v1.Identity\x1a\x12.heatsink.v1.Empty\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
 	"\vUpdateTable\x12\x18.heatsink.v1.TableUpdate\x1a\x12.heatsink.v1.Table\x129\n" +
@@ -5421,6 +5440,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0fDeleteBackupSet\x12\x1d.heatsink.v1.BackupSetRequest\x1a\x16.heatsink.v1.BackupSet\x12A\n" +
 	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12D\n" +
 	"\x0fDescribeHistory\x12\x1b.heatsink.v1.HistoryRequest\x1a\x14.heatsink.v1.History\x12B\n" +
+	"\rDescribeUsage\x12\x19.heatsink.v1.UsageRequest\x1a\x16.heatsink.v1.UsagePage\x12B\n" +
 	"\aUpgrade\x12\x1b.heatsink.v1.UpgradeRequest\x1a\x1a.heatsink.v1.UpgradeStatus\x12>\n" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
@@ -5517,36 +5537,41 @@ var file_control_proto_goTypes = []any{
 	(*Streams)(nil),              // 65: heatsink.v1.Streams
 	(*IndexCount)(nil),           // 66: heatsink.v1.IndexCount
 	(*TableTraffic)(nil),         // 67: heatsink.v1.TableTraffic
-	(*Throughput)(nil),           // 68: heatsink.v1.Throughput
-	(*StreamChange)(nil),         // 69: heatsink.v1.StreamChange
-	(*Route)(nil),                // 70: heatsink.v1.Route
-	(*DateRange)(nil),            // 71: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),      // 72: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),           // 73: heatsink.v1.BackupFile
-	(*Transfer)(nil),             // 74: heatsink.v1.Transfer
-	(*StoredPart)(nil),           // 75: heatsink.v1.StoredPart
-	(*IndexChoice)(nil),          // 76: heatsink.v1.IndexChoice
-	(*Revocations)(nil),          // 77: heatsink.v1.Revocations
-	(*Process)(nil),              // 78: heatsink.v1.Process
-	(*Traffic)(nil),              // 79: heatsink.v1.Traffic
-	(*StreamStatus)(nil),         // 80: heatsink.v1.StreamStatus
-	(*Identity)(nil),             // 81: heatsink.v1.Identity
-	(*NodeReport)(nil),           // 82: heatsink.v1.NodeReport
-	(*MemberReport)(nil),         // 83: heatsink.v1.MemberReport
-	(*Empty)(nil),                // 84: heatsink.v1.Empty
-	(*TransferName)(nil),         // 85: heatsink.v1.TransferName
-	(*ListTransfersRequest)(nil), // 86: heatsink.v1.ListTransfersRequest
-	(*BackupSetRequest)(nil),     // 87: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),       // 88: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),       // 89: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),        // 90: heatsink.v1.NodeReportAck
-	(*MemberReportAck)(nil),      // 91: heatsink.v1.MemberReportAck
-	(*TransferList)(nil),         // 92: heatsink.v1.TransferList
-	(*BackupSet)(nil),            // 93: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),        // 94: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),        // 95: heatsink.v1.BackupSetList
-	(*History)(nil),              // 96: heatsink.v1.History
-	(*UpgradeStatus)(nil),        // 97: heatsink.v1.UpgradeStatus
+	(*UsageRates)(nil),           // 68: heatsink.v1.UsageRates
+	(*Throughput)(nil),           // 69: heatsink.v1.Throughput
+	(*StreamChange)(nil),         // 70: heatsink.v1.StreamChange
+	(*Route)(nil),                // 71: heatsink.v1.Route
+	(*DateRange)(nil),            // 72: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),      // 73: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),           // 74: heatsink.v1.BackupFile
+	(*Transfer)(nil),             // 75: heatsink.v1.Transfer
+	(*StoredPart)(nil),           // 76: heatsink.v1.StoredPart
+	(*IndexChoice)(nil),          // 77: heatsink.v1.IndexChoice
+	(*Revocations)(nil),          // 78: heatsink.v1.Revocations
+	(*Process)(nil),              // 79: heatsink.v1.Process
+	(*Traffic)(nil),              // 80: heatsink.v1.Traffic
+	(*StreamStatus)(nil),         // 81: heatsink.v1.StreamStatus
+	(*Identity)(nil),             // 82: heatsink.v1.Identity
+	(*NodeReport)(nil),           // 83: heatsink.v1.NodeReport
+	(*MemberReport)(nil),         // 84: heatsink.v1.MemberReport
+	(*UsageReport)(nil),          // 85: heatsink.v1.UsageReport
+	(*Empty)(nil),                // 86: heatsink.v1.Empty
+	(*TransferName)(nil),         // 87: heatsink.v1.TransferName
+	(*ListTransfersRequest)(nil), // 88: heatsink.v1.ListTransfersRequest
+	(*BackupSetRequest)(nil),     // 89: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),       // 90: heatsink.v1.HistoryRequest
+	(*UsageRequest)(nil),         // 91: heatsink.v1.UsageRequest
+	(*UpgradeRequest)(nil),       // 92: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),        // 93: heatsink.v1.NodeReportAck
+	(*MemberReportAck)(nil),      // 94: heatsink.v1.MemberReportAck
+	(*UsageReportAck)(nil),       // 95: heatsink.v1.UsageReportAck
+	(*TransferList)(nil),         // 96: heatsink.v1.TransferList
+	(*BackupSet)(nil),            // 97: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),        // 98: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),        // 99: heatsink.v1.BackupSetList
+	(*History)(nil),              // 100: heatsink.v1.History
+	(*UsagePage)(nil),            // 101: heatsink.v1.UsagePage
+	(*UpgradeStatus)(nil),        // 102: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	62,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -5563,158 +5588,164 @@ var file_control_proto_depIdxs = []int32{
 	14,  // 11: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 12: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
 	67,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	63,  // 14: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
-	16,  // 15: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
-	1,   // 16: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
-	9,   // 17: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
-	0,   // 18: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
-	10,  // 19: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	62,  // 20: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	62,  // 21: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	63,  // 22: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
-	8,   // 23: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
-	13,  // 24: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
-	8,   // 25: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
-	16,  // 26: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
-	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
-	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	68,  // 29: heatsink.v1.Billing.warm:type_name -> heatsink.v1.Throughput
-	16,  // 30: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	59,  // 31: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	6,   // 32: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	16,  // 33: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	64,  // 34: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	12,  // 35: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	69,  // 36: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
-	7,   // 37: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	25,  // 38: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,   // 39: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	70,  // 40: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	26,  // 41: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	71,  // 42: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	71,  // 43: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	72,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	31,  // 45: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	48,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 47: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 48: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	73,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	39,  // 50: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
-	74,  // 51: heatsink.v1.Backup.transfer:type_name -> heatsink.v1.Transfer
-	35,  // 52: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	74,  // 53: heatsink.v1.TransferRequest.transfer:type_name -> heatsink.v1.Transfer
-	7,   // 54: heatsink.v1.TransferRequest.table:type_name -> heatsink.v1.Table
-	75,  // 55: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
-	60,  // 56: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
-	61,  // 57: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
-	40,  // 58: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
-	33,  // 59: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	39,  // 60: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
-	16,  // 61: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 62: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	76,  // 63: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 64: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 65: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 66: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 67: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	39,  // 68: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
-	46,  // 69: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	45,  // 70: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	77,  // 71: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	51,  // 72: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 73: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	78,  // 74: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	79,  // 75: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	80,  // 76: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
-	15,  // 77: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	50,  // 78: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	81,  // 79: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 80: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	82,  // 81: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	83,  // 82: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	81,  // 83: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 84: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 85: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 86: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 87: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 88: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 89: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 90: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 91: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 92: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	45,  // 93: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	84,  // 94: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	47,  // 95: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 96: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 97: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 98: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 99: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	43,  // 100: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	41,  // 101: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
-	39,  // 102: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
-	38,  // 103: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
-	85,  // 104: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
-	86,  // 105: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
-	87,  // 106: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	87,  // 107: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	87,  // 108: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	87,  // 109: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	84,  // 110: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	88,  // 111: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	89,  // 112: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	52,  // 113: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	53,  // 114: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	54,  // 115: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 116: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 117: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	54,  // 118: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	55,  // 119: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	56,  // 120: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	90,  // 121: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	91,  // 122: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
-	84,  // 123: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 124: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 125: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 126: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 127: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 128: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 129: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 130: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 131: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 132: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	45,  // 133: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	48,  // 134: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	84,  // 135: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 136: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 137: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 138: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 139: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 140: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	42,  // 141: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
-	35,  // 142: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
-	74,  // 143: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
-	74,  // 144: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
-	92,  // 145: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
-	93,  // 146: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	94,  // 147: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	95,  // 148: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	93,  // 149: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	49,  // 150: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	96,  // 151: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	97,  // 152: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	51,  // 153: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	84,  // 154: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	84,  // 155: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	84,  // 156: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 157: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	84,  // 158: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	84,  // 159: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	57,  // 160: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	121, // [121:161] is the sub-list for method output_type
-	81,  // [81:121] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	68,  // 14: heatsink.v1.Table.consumed:type_name -> heatsink.v1.UsageRates
+	63,  // 15: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	16,  // 16: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
+	1,   // 17: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
+	9,   // 18: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
+	0,   // 19: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
+	10,  // 20: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
+	68,  // 21: heatsink.v1.IndexState.consumed:type_name -> heatsink.v1.UsageRates
+	62,  // 22: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	62,  // 23: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	63,  // 24: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	8,   // 25: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
+	13,  // 26: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
+	8,   // 27: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
+	16,  // 28: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
+	16,  // 29: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
+	14,  // 30: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
+	69,  // 31: heatsink.v1.Billing.warm:type_name -> heatsink.v1.Throughput
+	16,  // 32: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	59,  // 33: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,   // 34: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16,  // 35: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	64,  // 36: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12,  // 37: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	70,  // 38: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
+	7,   // 39: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	25,  // 40: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 41: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	71,  // 42: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	26,  // 43: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	72,  // 44: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	72,  // 45: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	73,  // 46: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	31,  // 47: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	48,  // 48: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 49: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 50: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	74,  // 51: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	39,  // 52: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
+	75,  // 53: heatsink.v1.Backup.transfer:type_name -> heatsink.v1.Transfer
+	35,  // 54: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	75,  // 55: heatsink.v1.TransferRequest.transfer:type_name -> heatsink.v1.Transfer
+	7,   // 56: heatsink.v1.TransferRequest.table:type_name -> heatsink.v1.Table
+	76,  // 57: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
+	60,  // 58: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
+	61,  // 59: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
+	40,  // 60: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
+	33,  // 61: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	39,  // 62: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
+	16,  // 63: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 64: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	77,  // 65: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 66: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 67: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 68: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 69: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	39,  // 70: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
+	46,  // 71: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	45,  // 72: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	78,  // 73: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	51,  // 74: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 75: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	79,  // 76: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	80,  // 77: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	81,  // 78: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 79: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	50,  // 80: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	82,  // 81: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 82: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	83,  // 83: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	84,  // 84: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	85,  // 85: heatsink.v1.Control.ReportUsage:input_type -> heatsink.v1.UsageReport
+	82,  // 86: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 87: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 88: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 89: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 90: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 91: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 92: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 93: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 94: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 95: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	45,  // 96: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	86,  // 97: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	47,  // 98: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 99: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 100: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 101: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 102: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	43,  // 103: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	41,  // 104: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
+	39,  // 105: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
+	38,  // 106: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
+	87,  // 107: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
+	88,  // 108: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
+	89,  // 109: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	89,  // 110: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	89,  // 111: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	89,  // 112: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	86,  // 113: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	90,  // 114: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	91,  // 115: heatsink.v1.Control.DescribeUsage:input_type -> heatsink.v1.UsageRequest
+	92,  // 116: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	52,  // 117: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	53,  // 118: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	54,  // 119: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 120: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 121: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	54,  // 122: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	55,  // 123: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	56,  // 124: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	93,  // 125: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	94,  // 126: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
+	95,  // 127: heatsink.v1.Control.ReportUsage:output_type -> heatsink.v1.UsageReportAck
+	86,  // 128: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 129: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 130: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 131: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 132: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 133: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 134: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 135: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 136: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 137: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	45,  // 138: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	48,  // 139: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	86,  // 140: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 141: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 142: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 143: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 144: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 145: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	42,  // 146: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
+	35,  // 147: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
+	75,  // 148: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
+	75,  // 149: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
+	96,  // 150: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
+	97,  // 151: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	98,  // 152: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	99,  // 153: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	97,  // 154: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	49,  // 155: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	100, // 156: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	101, // 157: heatsink.v1.Control.DescribeUsage:output_type -> heatsink.v1.UsagePage
+	102, // 158: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	51,  // 159: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	86,  // 160: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	86,  // 161: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	86,  // 162: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 163: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	86,  // 164: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	86,  // 165: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	57,  // 166: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	125, // [125:167] is the sub-list for method output_type
+	83,  // [83:125] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5733,6 +5764,7 @@ func file_control_proto_init() {
 	file_stream_proto_init()
 	file_traffic_proto_init()
 	file_transfer_proto_init()
+	file_usage_proto_init()
 	file_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	file_control_proto_msgTypes[38].OneofWrappers = []any{}

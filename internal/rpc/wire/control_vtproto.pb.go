@@ -111,6 +111,7 @@ func (m *Table) CloneVT() *Table {
 	r.IndexOf = m.IndexOf.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
 	r.UnhealthyPartitions = m.UnhealthyPartitions
+	r.Consumed = m.Consumed.CloneVT()
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -200,6 +201,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.Partitions = m.Partitions
 	r.Load = m.Load
 	r.Lag = m.Lag.CloneVT()
+	r.Consumed = m.Consumed.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1707,6 +1709,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.OpenedMs != that.OpenedMs {
 		return false
 	}
+	if !this.Consumed.EqualVT(that.Consumed) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1791,6 +1796,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 		return false
 	}
 	if this.Warming != that.Warming {
+		return false
+	}
+	if !this.Consumed.EqualVT(that.Consumed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3925,6 +3933,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Consumed != nil {
+		size, err := m.Consumed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.OpenedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenedMs))
 		i--
@@ -4395,6 +4415,18 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Consumed != nil {
+		size, err := m.Consumed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Warming {
 		i--
@@ -8450,6 +8482,10 @@ func (m *Table) SizeVT() (n int) {
 	if m.OpenedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedMs))
 	}
+	if m.Consumed != nil {
+		l = m.Consumed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8521,6 +8557,10 @@ func (m *IndexState) SizeVT() (n int) {
 	}
 	if m.Warming {
 		n += 3
+	}
+	if m.Consumed != nil {
+		l = m.Consumed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11450,6 +11490,42 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 820:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Consumed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Consumed == nil {
+				m.Consumed = &UsageRates{}
+			}
+			if err := m.Consumed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11942,6 +12018,42 @@ func (m *IndexState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Warming = bool(v != 0)
+		case 820:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Consumed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Consumed == nil {
+				m.Consumed = &UsageRates{}
+			}
+			if err := m.Consumed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
