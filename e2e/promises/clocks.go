@@ -57,6 +57,18 @@ func shiftClock(bin string, process *os.Process, ahead time.Duration) {
 // setClocks holds for the members' later starts too.
 func (r *Run) setClocks(ahead time.Duration, members ...*Member) {
 	defer r.out(fmt.Sprint("clocks are set ahead by ", ahead), members...)()
+	r.mu.Lock()
+	r.record.Skews = append(r.record.Skews, Span{r.now(), never})
+	r.mu.Unlock()
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if !slices.ContainsFunc(r.members(), func(m *Member) bool { return m.ahead != 0 }) {
+			for i, skew := range r.record.Skews {
+				r.record.Skews[i].End = min(skew.End, r.now())
+			}
+		}
+	}()
 	each(members, func(m *Member) {
 		m.ahead = ahead
 		shiftClock(r.bin, m.process, ahead)
@@ -81,7 +93,7 @@ func (r *Run) leases() (check func(when string)) {
 }
 
 func init() {
-	scenarios = append(scenarios, &Scenario{Name: "tx-clocks", About: "transactions, indexes, backups and expiry, while one machine's clock jumps, and it restarts with that clock", Nodes: 3,
+	scenarios = append(scenarios, &Scenario{Name: "tx-clocks", Followed: true, About: "transactions, indexes, backups and expiry, while one machine's clock jumps, and it restarts with that clock", Nodes: 3,
 		Shows: map[int][]int{10: append([]int{13, 23, 39, 58, 82, 93}, ledgerSafety...)},
 		Play: func(r *Run) {
 			check := r.leases()

@@ -143,7 +143,7 @@ func init() {
 				r.flutter(t.Name, "")
 				r.oneCutAtATime()
 			}},
-		&Scenario{Name: "tx-one-cut", About: "the same for transactions, indexes, backfills and backups", Nodes: 4, Network: true,
+		&Scenario{Name: "tx-one-cut", Followed: true, About: "the same for transactions, indexes, backfills and backups", Nodes: 4, Network: true,
 			Play: func(r *Run) {
 				gold, goods := r.market(Trade{Rate: 60, Keys: 40, Lifetime: 2 * time.Second})
 				r.backUpLedger(gold)

@@ -73,6 +73,7 @@ func (r *Run) swaps(places []Place, rate float64) {
 				item = object{"Put": object{"TableName": op.Table, "Item": op.item()}}
 			}
 			ops, items = append(ops, op), append(items, item)
+			op.Token = ops[0].Name
 		}
 		return func() {
 			for attempt := 1; attempt < 100 && !r.over(); attempt++ {
@@ -130,7 +131,7 @@ func (r *Run) reprieves(t *Table, rate float64) {
 
 func init() {
 	scenarios = append(scenarios,
-		&Scenario{Name: "crowds", About: "every kind of call on three hot keys with indexes, combined and shared, while faults overlap", Network: true,
+		&Scenario{Name: "crowds", Followed: true, About: "every kind of call on three hot keys with indexes, combined and shared, while faults overlap", Network: true,
 			Shows: map[int][]int{9: safety, 19: safety, 65: append([]int{25}, safety...)},
 			Play: func(r *Run) {
 				t := r.indexed("crowds", 4000, "combine-writes", "on", "share-reads", "on")
@@ -142,7 +143,7 @@ func init() {
 				r.backups(t)
 				r.inflict(10, 1, r.overlappingFaults)
 			}},
-		&Scenario{Name: "expiry", About: "items with index entries expire, or are saved at the last moment, while faults overlap; then a restore", Network: true,
+		&Scenario{Name: "expiry", Followed: true, About: "items with index entries expire, or are saved at the last moment, while faults overlap; then a restore", Network: true,
 			Play: func(r *Run) {
 				t := r.indexed("sessions", 2500)
 				r.reprieves(t, 70)

@@ -109,7 +109,7 @@ func (r *Run) restoreAndReshape() {
 
 func init() {
 	scenarios = append(scenarios,
-		&Scenario{Name: "tx-stutter", About: "transactions and indexes amid quick splits and merges and changes of settings, while nodes stutter and die", Nodes: 4,
+		&Scenario{Name: "tx-stutter", Followed: true, About: "transactions and indexes amid quick splits and merges and changes of settings, while nodes stutter and die", Nodes: 4,
 			Play: func(r *Run) {
 				gold, goods := r.market(Trade{Rate: 250, Keys: 20, Lifetime: 2 * time.Second, Pool: r.record.Seed%2 == 0, Hasty: true})
 				r.backfills(goods)
@@ -137,14 +137,14 @@ func init() {
 				r.rest(30 * time.Second)
 				each([]*Table{gold, goods}, func(t *Table) { r.setBudget(t, 900, 900) })
 			}},
-		&Scenario{Name: "crowds-stutter", About: "like tx-stutter, for hot keys with items of up to 60 KB", Nodes: 4, Ceiling: 20000,
+		&Scenario{Name: "crowds-stutter", Followed: true, About: "like tx-stutter, for hot keys with items of up to 60 KB", Nodes: 4, Ceiling: 20000,
 			Play: func(r *Run) {
 				t := r.crowd(400, 60000)
 				r.fidget(t)
 				r.stutter(r.nodes...)
 				r.inflict(8, 4, func() { r.kill(r.lasting(0, 2), r.leader(t)) })
 			}},
-		&Scenario{Name: "expiry-stutter", About: "like tx-stutter, for items that expire, or are saved at the last moment, with all writes combined", Nodes: 4,
+		&Scenario{Name: "expiry-stutter", Followed: true, About: "like tx-stutter, for items that expire, or are saved at the last moment, with all writes combined", Nodes: 4,
 			Play: func(r *Run) {
 				t := r.indexed("sessions", 2500)
 				r.admin("Heatsink.PrepareTable", object{"TableName": t.Name, "KeyPrefixes": []string{""}, "Until": time.Now().Unix() + 25}, nil)
@@ -154,7 +154,7 @@ func init() {
 				r.inflict(8, 4, func() { r.kill(r.lasting(0, 2), pick(r.random, []*Member{r.leader(t), r.routers[0]})) })
 			}},
 		&Scenario{Name: "restores", About: "tables with indexes split while they are restored, and faults overlap", Nodes: 4, Network: true, Ceiling: 20000, Play: (*Run).restoreAndReshape},
-		&Scenario{Name: "tx-laggard", About: "on three nodes, each in turn misses many splits and merges, and is needed as soon as it is back", Nodes: 3, Network: true,
+		&Scenario{Name: "tx-laggard", Followed: true, About: "on three nodes, each in turn misses many splits and merges, and is needed as soon as it is back", Nodes: 3, Network: true,
 			Play: func(r *Run) {
 				gold, goods := r.market(usualTrade)
 				r.flutter(gold.Name, "")
@@ -164,19 +164,19 @@ func init() {
 				r.inflict(9, 0.4, func() { r.kill(r.lasting(0, 2), node()) }, func() { r.pause(r.lasting(0.5, 2), node()) },
 					func() { r.cut(r.lasting(0.5, 2), "both", []*Member{node()}, r.nodes) }, func() { r.kill(0, r.nodes...) })
 			}},
-		&Scenario{Name: "tx-power", About: "transactions and indexes through power cuts that lose unsynced writes", Network: true, Loop: true, Nodes: 4,
+		&Scenario{Name: "tx-power", Followed: true, About: "transactions and indexes through power cuts that lose unsynced writes", Network: true, Loop: true, Nodes: 4,
 			Play: func(r *Run) {
 				gold, goods := r.market(usualTrade)
 				r.flutter(gold.Name, "")
 				r.backfills(goods)
 				r.powerCuts(6)
 			}},
-		&Scenario{Name: "crowds-power", About: "the same for combined writes", Network: true, Loop: true, Nodes: 4,
+		&Scenario{Name: "crowds-power", Followed: true, About: "the same for combined writes", Network: true, Loop: true, Nodes: 4,
 			Play: func(r *Run) {
 				r.crowd(600, 2000)
 				r.powerCuts(6)
 			}},
-		&Scenario{Name: "tx-full", About: "transactions and indexes while one, two or all disks are full, and nodes die", Nodes: 3, SmallDisks: true,
+		&Scenario{Name: "tx-full", Followed: true, About: "transactions and indexes while one, two or all disks are full, and nodes die", Nodes: 3, SmallDisks: true,
 			Play: func(r *Run) {
 				_, goods := r.market(usualTrade)
 				r.backfills(goods)

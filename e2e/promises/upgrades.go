@@ -42,7 +42,38 @@ func (r *Run) probeOldRelease(old string, m *Member) {
 	r.judge(107, fingerprint(m.dir) == before, "the old release changed the folder of %s", m.Name)
 }
 
-// upgradeUnderLoad goes from $OLD_BIN to the new release, partly back, and on to the end.
+// probeTooEarly asks for a stream and for recovery before the upgrade is finished.
+func (r *Run) probeTooEarly(t *Table) {
+	a, _ := r.admin("UpdateTable", object{"TableName": t.Name, "StreamSpecification": object{"StreamEnabled": true, "StreamViewType": "KEYS_ONLY"}}, nil)
+	r.judge(106, a.is("ValidationException"), "before --finish, a stream was %s %s", a.Outcome, a.Reason)
+	a, _ = r.admin("UpdateContinuousBackups", object{"TableName": t.Name, "PointInTimeRecoverySpecification": object{"PointInTimeRecoveryEnabled": true}}, nil)
+	r.judge(106, a.is("ValidationException"), "before --finish, recovery was %s %s", a.Outcome, a.Reason)
+}
+
+// upgradeAmidHeat is the same with hot keys and six nodes, and with no other fault, so no ordinary request may be refused.
+func (r *Run) upgradeAmidHeat() {
+	old := r.bin
+	r.usual()
+	r.rest(4 * time.Second)
+	for _, bin := range []string{r.newBin, old, r.newBin} {
+		r.roll(bin, r.some(len(r.members()), r.members())...)
+	}
+	r.bin = r.newBin
+	r.finishUpgrade()
+	each(r.live, r.follow)
+	r.rest(15 * time.Second)
+}
+
+func (r *Run) finishUpgrade() {
+	var out string
+	r.judge(106, r.await(60*time.Second, func() bool {
+		var err error
+		out, err = r.cli(30*time.Second, "upgrade", "--finish")
+		return err == nil
+	}), "--finish is still refused: %s", out)
+}
+
+// upgradeUnderLoad goes from $OLD_BIN to the new release, all the way back, and on to the end.
 func (r *Run) upgradeUnderLoad() {
 	old, first := r.bin, r.level()
 	gold, goods := r.market(Trade{Rate: 150, Keys: 8, Lifetime: 3 * time.Second, Hasty: true})
@@ -53,18 +84,17 @@ func (r *Run) upgradeUnderLoad() {
 	span.End, r.bin = r.now(), r.newBin
 	order := r.some(len(r.members()), r.members())
 	r.roll(r.newBin, order...)
-	r.roll(old, unless(r, order[:5], nil)...)
-	r.roll(r.newBin, order[1:5]...)
+	r.probeTooEarly(gold)
+	r.roll(old, unless(r, r.some(len(order), order), nil)...)
+	r.roll(r.newBin, order[1:]...)
 	if r.control {
 		r.probeOldRelease(old, r.nodes[0])
 	}
 	out, err := r.cli(30*time.Second, "upgrade", "--finish")
 	r.judge(106, err != nil && r.level() == first, "--finish was not refused for %s: %s", order[0].Name, out)
 	r.roll(r.newBin, order[0])
-	r.judge(106, r.await(60*time.Second, func() bool {
-		out, err = r.cli(30*time.Second, "upgrade", "--finish")
-		return err == nil
-	}), "--finish is still refused: %s", out)
+	r.finishUpgrade()
+	each(r.live, r.follow)
 	r.backUpLedger(goods)
 	r.probeOldRelease(old, r.nodes[0])
 	r.probeOldRelease(old, r.controls[0])
@@ -79,6 +109,8 @@ func (r *Run) upgradeUnderLoad() {
 func init() {
 	whole := slices.Concat(ledgerSafety, []int{23, 39, 93})
 	scenarios = append(scenarios, &Scenario{Name: "tx-upgrade", Nodes: 3, Network: true, Old: true, Play: (*Run).upgradeUnderLoad,
-		About: "transactions and indexes through a rolling upgrade from $OLD_BIN, partly back, and --finish; control: its probes come at the wrong times, and must fail",
-		Shows: map[int][]int{50: whole, 108: whole, 63: service}})
+		About: "transactions and indexes through a rolling upgrade from $OLD_BIN, back, and --finish, and then streams and recovery; control: its probes come at the wrong times, and must fail",
+		Shows: map[int][]int{50: whole, 108: whole, 63: service}},
+		&Scenario{Name: "upgrade", Network: true, Old: true, Play: (*Run).upgradeAmidHeat, Shows: map[int][]int{50: safety, 63: service},
+			About: "the usual loads through a rolling upgrade from $OLD_BIN, back, and --finish, and then streams and recovery"})
 }

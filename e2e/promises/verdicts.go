@@ -41,6 +41,14 @@ var titles = map[int]string{
 	75: "0.1's folders are left alone", 98: "background work keeps to its rates", 99: "a node's writes, and its restart",
 	118: "boto3's example and the AWS CLI", 120: "a flood spares other tables",
 	107: "an old release leaves a folder alone", 108: "old folders and backups open whole", 114: "one zone at a time loses nothing",
+	121: "each change has exactly one record", 122: "records are in order, with true images", 123: "what had no effect has no record",
+	124: "a shard always gives the same records", 125: "only old records are trimmed", 126: "shards, and a stream's errors",
+	127: "reading a stream spends no budget", 128: "expiry's records name the service", 129: "a restore holds its second",
+	130: "one second holds transactions whole", 131: "restorable times, and gaps", 132: "recovery outlives table and cluster",
+	133: "no retry applies again after a restore", 134: "a store that is down refuses no write", 135: "an export holds its second",
+	136: "an incremental export has each change", 137: "ImportTable holds its files' items", 138: "exports stay in their places",
+	139: "the default budgets and ceiling", 140: "WarmThroughput", 141: "a late router stands aside", 142: "a cluster is founded once",
+	143: "replicas compare equal", 144: "a write for one table's ID",
 }
 
 // A Verdict is what a record shows of one promise.
@@ -83,6 +91,7 @@ func check(r *Record) Verdicts {
 	v := Verdicts{}
 	checkItems(r, v)
 	checkLedgers(r, v)
+	checkStreams(r, v)
 	checkAnswers(r, v)
 	checkLimits(r, v)
 	checkService(r, v)
@@ -120,7 +129,7 @@ func (v Verdicts) print(w io.Writer, examples int) {
 		if len(verdict.Breaches) > 0 {
 			state += ": " + strings.Join(verdict.Breaches[:min(examples, len(verdict.Breaches))], "\n\t")
 		}
-		fmt.Fprintf(w, "P%-2d %-41s %s\n", promise, titles[promise], state)
+		fmt.Fprintf(w, "P%-3d %-41s %s\n", promise, titles[promise], state)
 	}
 }
 
