@@ -110,7 +110,7 @@ func (r *Run) probeAfterlife() {
 	t := r.newTable("purses", false, 100, 100)
 	add := func(id string) {
 		a := r.call(r.soundRouter(), "UpdateItem", addOne(t.Name, "ann"), idHeader, id)
-		r.judge(133, a.Outcome == Done, "the write %s was %s %s", id, a.Outcome, a.Reason)
+		r.judge(133, a.Outcome == Done, "the write %s was %s %s", id, a.Outcome, a.body)
 	}
 	expect := func(promise int, count, when string) {
 		n := r.stored(t.Name, "ann")["n"].N
@@ -137,10 +137,15 @@ func (r *Run) probeAfterlife() {
 
 	r.admin("DeleteTable", object{"TableName": t.Name}, nil)
 	r.awaitStatus(22, t.Name, "GONE")
-	if a := restore(t.Name, unless(r, first, gap+1)); !r.judge(132, a.Outcome == Done, "a deleted table's restore: %s", a.Reason) || !r.awaitStatus(132, t.Name, "ACTIVE") {
-		return
+	for _, name := range []string{t.Name, "wallets"} {
+		if a := restore(name, unless(r, first, gap+1)); !r.judge(132, a.Outcome == Done, "a deleted table's restore: %s", a.Reason) || !r.awaitStatus(132, name, "ACTIVE") {
+			return
+		}
 	}
 	expect(132, "1", "in a deleted table's restore")
+	r.call(r.soundRouter(), "UpdateItem", addOne(t.Name, "ann"), idHeader, "first") // under the same name, it may be refused as a late copy
+	expect(133, "1", "after a retry under the table's own name")
+	t = &Table{Name: "wallets"}
 	add("first")
 	expect(133, "1", "after the retry of a write that a restore holds")
 	add("in-the-gap")
