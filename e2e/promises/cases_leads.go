@@ -58,7 +58,7 @@ func (r *Run) sealedCopy() {
 		up := r.down(syscall.SIGUSR1, sealed)
 		must(shell("sh", "-ec", `rm -rf "$0-kept" "$1"; cp -a --sparse=always "$0" "$0-kept"`, sealed.dir, sealed.marks))
 		mend := r.sever([]*Member{absent}, r.members())
-		absent.deafen([]*Member{{IP: "10.77.0.1"}}) // the operator's machine
+		absent.deafen([]*Member{{IP: "10.201.0.1"}}) // the operator's machine
 		r.loads.Go(up)
 		if time.Sleep(4 * time.Second); !r.control {
 			out, err := r.cli(20*time.Second, "trust-disks", "--yes", "--secrets", r.secrets(), sealed.Address)

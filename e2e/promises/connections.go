@@ -37,7 +37,7 @@ func (r *Run) badConnections(d time.Duration) {
 			case 0, 1:
 				reset()
 			case 2:
-				inside("nft", "add rule ip cut in ip saddr != 10.77.0.1 numgen random mod 100 < 15 drop")
+				inside("nft", "add rule ip cut in ip saddr != 10.201.0.1 numgen random mod 100 < 15 drop")
 				time.Sleep(between(random, 0.1, 1))
 			default:
 				inside("nft", fmt.Sprintf("add rule ip cut in tcp dport %s tcp sport %s drop", port(c[0]), port(c[1])))

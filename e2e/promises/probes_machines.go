@@ -59,8 +59,8 @@ func (m *Member) metric(name string) (value string) {
 
 // joins reports whether another router, with these secrets, gets ready.
 func (r *Run) joins(secrets string) bool {
-	m := &Member{Metrics: "10.77.0.1:7305"}
-	cmd := exec.Command(r.bin, "router", "--secrets", secrets, "--listen", "10.77.0.1:7300", "--metrics", m.Metrics, "--control", r.controls[0].Address+","+r.controls[1].Address+","+r.controls[2].Address)
+	m := &Member{Metrics: "10.201.0.1:7305"}
+	cmd := exec.Command(r.bin, "router", "--secrets", secrets, "--listen", "10.201.0.1:7300", "--metrics", m.Metrics, "--control", r.controls[0].Address+","+r.controls[1].Address+","+r.controls[2].Address)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(cmd.Start())
 	defer cmd.Wait()

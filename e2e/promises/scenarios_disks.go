@@ -27,7 +27,11 @@ func (r *Run) stock(name string, items int) map[string]string {
 func (r *Run) replaceZones() {
 	want := r.stock("stock", 2000)
 	if !r.control {
-		r.market(Trade{Rate: 100, Keys: 8, Lifetime: 3 * time.Second})
+		// With no moves by hand, which would put two replicas in one zone for as long as they go on.
+		gold, goods := r.ledger("gold", 1500), r.ledger("goods", 1500)
+		r.trade(Trade{Rate: 100, Keys: 8, Lifetime: 3 * time.Second}, gold, goods)
+		r.flutter(gold.Name, "")
+		r.reshapeIndex(goods, "fixed")
 	}
 	zones := [][]*Member{r.nodes}
 	if !r.control {
@@ -40,8 +44,8 @@ func (r *Run) replaceZones() {
 		up := r.reboot(zone...)
 		each(zone, func(m *Member) { must(os.RemoveAll(m.dir)) })
 		r.loads.Go(up)
-		if r.stopping.Store(i > 2); !r.control {
-			r.awaitCheck(90 * time.Second)
+		if r.stopping.Store(i > 2); !r.control && !r.awaitCheck(90*time.Second) {
+			break
 		}
 	}
 	got := r.contents("stock", "")
@@ -101,7 +105,7 @@ func (r *Run) damageStore() {
 
 func init() {
 	scenarios = append(scenarios,
-		&Scenario{Name: "zones", Play: (*Run).replaceZones, Shows: map[int][]int{114: ledgerSafety},
+		&Scenario{Name: "zones", Followed: true, Play: (*Run).replaceZones, Shows: map[int][]int{114: ledgerSafety},
 			About: "each zone in turn gets empty disks as soon as status --check passes; control: all at once, which must fail"},
 		&Scenario{Name: "damaged", Play: (*Run).damageStore, Nodes: 3,
 			About: "the only running node with the latest writes has a corrupt file, which is mended; control: its kept store is deleted, which must fail"})

@@ -75,11 +75,11 @@ func (r *Run) finishUpgrade() {
 
 // upgradeUnderLoad goes from $OLD_BIN to the new release, all the way back, and on to the end.
 func (r *Run) upgradeUnderLoad() {
-	old, first := r.bin, r.level()
+	old := r.bin
 	gold, goods := r.market(Trade{Rate: 150, Keys: 8, Lifetime: 3 * time.Second, Hasty: true})
 	r.players(r.table("players", false, 500, 500), 100)
 	r.rest(4 * time.Second)
-	span := Span{Start: r.now()}
+	span, first := Span{Start: r.now()}, r.level() // a new cluster takes a moment to reach its level
 	arn := r.backUp(gold.Name)
 	span.End, r.bin = r.now(), r.newBin
 	order := r.some(len(r.members()), r.members())
@@ -91,7 +91,7 @@ func (r *Run) upgradeUnderLoad() {
 		r.probeOldRelease(old, r.nodes[0])
 	}
 	out, err := r.cli(30*time.Second, "upgrade", "--finish")
-	r.judge(106, err != nil && r.level() == first, "--finish was not refused for %s: %s", order[0].Name, out)
+	r.judge(106, err != nil && r.level() == first, "with %s in the way, --finish went from level %d to %d: %s", order[0].Name, first, r.level(), out)
 	r.roll(r.newBin, order[0])
 	r.finishUpgrade()
 	each(r.live, r.follow)
