@@ -96,15 +96,14 @@ func (r *Run) readCopy(name string, c *Copy) {
 	r.admin("DeleteTable", object{"TableName": name}, nil)
 }
 
-// restoreTo reports whether the second could be restored. It asks for a fraction more, which must be rounded down.
-func (r *Run) restoreTo(table string, second int64) bool {
+// restoreTo asks for a fraction more than the second, which must be rounded down.
+func (r *Run) restoreTo(table string, second int64) {
 	name := fmt.Sprint(table, "-at-", r.serial.Add(1))
 	a, doubt := r.admin("RestoreTableToPointInTime", object{"SourceTableName": table, "TargetTableName": name, "RestoreDateTime": float64(second) + 0.9}, nil)
 	if r.inGap(a) || !r.judge(131, a.Outcome == Done || doubt && a.is("TableAlreadyExistsException"), "a restore of %s to %v: %s %s", table, r.instant(second), a.Outcome, a.Reason) || !r.awaitStatus(131, name, "ACTIVE") {
-		return false
+		return
 	}
 	r.readCopy(name, &Copy{Span: r.instant(second), Kind: Restored, Table: table})
-	return true
 }
 
 // A transfer is the description of an export or an import.
@@ -273,6 +272,7 @@ func (r *Run) endFollowing() {
 		each(names, func(name string) { r.restoreTo(name, second) })
 	}
 	r.goBack(tables, earliest, last)
+	r.judge(131, slices.ContainsFunc(r.record.Copies, func(c *Copy) bool { return c.Kind == Restored && c.Span == r.instant(last) }), "the latest restorable time was not restored")
 	each(r.record.Streams, r.endStream)
 	out, err := r.cli(time.Minute, "compare", "--secrets", r.secrets(), "--table", strings.Join(names, ","), r.nodes[0].Address)
 	r.judge(143, err == nil, "compare: %v: %s", err, out)

@@ -76,6 +76,21 @@ func (r *Run) afterClocksWereAhead() {
 	r.rest(40 * time.Second)
 }
 
+// afterClocksWandered does the same for clocks that were ahead or behind at some of the members, while leaders fail.
+func (r *Run) afterClocksWandered() {
+	gold, _ := r.market(Trade{Rate: 100, Keys: 8, Lifetime: 3 * time.Second})
+	r.awaitRestorable("gold", "goods")
+	for _, ahead := range []time.Duration{3 * time.Second, -20 * time.Second, 9 * time.Second, 6 * time.Second} {
+		wrong := slices.Concat(r.some(1+r.random.IntN(4), r.nodes), r.some(r.random.IntN(4), r.controls), r.some(r.random.IntN(4), r.routers))
+		r.setClocks(ahead, wrong...)
+		r.rest(r.lasting(1, 4))
+		pick(r.random, r.leaderFaults(gold))()
+		r.setClocks(0, wrong...)
+		r.secondsToRestore = append(r.secondsToRestore, time.Now().Unix()+2, time.Now().Unix()+5)
+		r.rest(r.lasting(6, 12))
+	}
+}
+
 // breakStore puts a file in the place of the store of backups, and returns what puts that back.
 func (r *Run) breakStore() (mend func()) {
 	store := filepath.Join(r.dir, "backups")
@@ -294,6 +309,7 @@ func init() {
 		&Scenario{Name: "stream-grows", Followed: true, Network: true, Nodes: 4, Play: (*Run).growShards, About: "a stream's shards close and have children, twice, while faults overlap"},
 		&Scenario{Name: "stream-trims", Nodes: 3, Play: (*Run).outliveRetention, About: "a stream outlives its retention of an hour, through splits, merges and spoiled folders (80 minutes)"},
 		&Scenario{Name: "recovery-clocks", Followed: true, Nodes: 3, Play: (*Run).afterClocksWereAhead, About: "restores to the seconds after all clocks were 25 s ahead; control: they never are"},
+		&Scenario{Name: "recovery-skews", Followed: true, Nodes: 4, Play: (*Run).afterClocksWandered, About: "restores to the seconds after some clocks were ahead or behind, while leaders fail"},
 		&Scenario{Name: "recovery-no-store", Followed: true, Nodes: 4, Play: (*Run).withoutStore, Shows: map[int][]int{134: {30, 36, 129, 130, 131}},
 			About: "the store of backups is away while nodes fail, and that time is then restored"},
 		&Scenario{Name: "afterlife", Nodes: 3, Play: (*Run).probeAfterlife, About: "restores across a gap, of a deleted table, and in a new cluster" + spoiled},
