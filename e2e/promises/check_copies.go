@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // checkCopies checks restores, exports and imports against the states that the streams have shown.
@@ -63,15 +64,18 @@ func checkCopies(r *Record, pasts map[string]past, v Verdicts) {
 }
 
 // bounds returns how many of an item's changes a copy must hold, and how many it may: those answered before
-// its time, and none sent after. A write that was made while a clock was wrong may be of any second.
+// its time, and none sent after. A write that was made while a clock was wrong, or in the 4 s more that
+// docs/recovery.md allows, may be of any second. That is no excuse for an export that names none.
 func (r *Record) bounds(steps []step, at Span) (least, most int) {
+	skewed := func(span Span) bool {
+		return slices.ContainsFunc(r.Skews, Span{max(span.Start, 0) - 4*time.Second, span.End}.overlaps)
+	}
 	most = len(steps)
 	for i, s := range steps {
 		switch span := s.span(); {
-		case slices.ContainsFunc(r.Skews, span.overlaps):
-		case span.End < at.Start:
+		case span.End < at.Start && (at.Start < at.End || !skewed(span)):
 			least = i + 1
-		case span.Start > at.End:
+		case span.Start > at.End && !skewed(span):
 			most = min(most, i)
 		}
 	}

@@ -54,10 +54,11 @@ func (r *Run) probeGreed() {
 	t := r.table("watched", false, 5, 200, "stream-shards", "1")
 	s := r.stream(t)
 	r.fill(t.places("k", 40, 0), func() int { return 4000 })
+	if r.control {
+		r.greedy(t, t.places("other", 1000, 0), 50, []Kind{Get}, 0)
+	}
 	for range 30 {
-		if r.reread(s, s.Shards[0], "", 1); r.control {
-			r.call(r.anyRouter(), "Scan", object{"TableName": t.Name, "ConsistentRead": true})
-		}
+		r.reread(s, s.Shards[0], "", 1)
 		a := r.try(r.newOp(t.place("first", 0), Get, ""), r.anyRouter())
 		r.judge(127, a.Outcome == Done && a.End-a.Start < time.Second, "beside a consumer, a read was %s %s %v", a.Outcome, a.Reason, a.Span)
 		time.Sleep(300 * time.Millisecond)
@@ -88,6 +89,21 @@ func (r *Run) afterClocksWandered() {
 		r.setClocks(0, wrong...)
 		r.secondsToRestore = append(r.secondsToRestore, time.Now().Unix()+2, time.Now().Unix()+5)
 		r.rest(r.lasting(6, 12))
+	}
+}
+
+// exportBesideASlowClock names no time, so each export must hold every write that was acknowledged before its call.
+func (r *Run) exportBesideASlowClock() {
+	t := r.table("scores", false, 100, 100)
+	r.follow(t)
+	r.awaitRestorable(t.Name)
+	r.rest(12 * time.Second)
+	for _, m := range []*Member{r.nodes[0], r.routers[0], r.elected()} {
+		r.fill(t.places(m.Name, 5, 0), func() int { return 0 })
+		r.setClocks(unless(r, -10*time.Second, 0), m)
+		r.rest(2 * time.Second)
+		r.export(&Copy{Kind: Exported, Table: t.Name}, object{})
+		r.setClocks(0, m)
 	}
 }
 
@@ -305,6 +321,7 @@ func (r *Run) probeAside() {
 
 func init() {
 	const spoiled = "; control: their premises are taken away, and they must fail"
+	addCase("export-now", "an export that names no time, while one clock is 10 s slow; control: none is", 3, (*Run).exportBesideASlowClock)
 	scenarios = append(scenarios,
 		&Scenario{Name: "stream-grows", Followed: true, Network: true, Nodes: 4, Play: (*Run).growShards, About: "a stream's shards close and have children, twice, while faults overlap"},
 		&Scenario{Name: "stream-trims", Nodes: 3, Play: (*Run).outliveRetention, About: "a stream outlives its retention of an hour, through splits, merges and spoiled folders (80 minutes)"},
