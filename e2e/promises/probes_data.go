@@ -7,8 +7,6 @@ import (
 	"io"
 	"maps"
 	"math/big"
-	"os/exec"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -101,20 +99,13 @@ func (r *Run) probeSlowPage() {
 // probeImport copies a table to a second cluster, by a command that is killed twice. A control doesn't run it again.
 func (r *Run) probeImport() {
 	want := r.stock("stock", 4000)
-	dev := exec.Command(r.bin, "dev", "--dir", filepath.Join(r.dir, "dev"), "--nodes", "3", "--routers", "1", "--controls", "1", "--port", "26000", "--access-key", accessKey, "--secret-key", secretKey)
-	dev.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	must(dev.Start())
-	defer func() { dev.Process.Signal(syscall.SIGTERM); dev.Wait() }()
-	target := &Run{began: r.began, Cluster: &Cluster{bin: r.bin, routers: []*Member{{Name: "target", Address: "127.0.0.1:26000"}}}}
-	target.awaitCheck(60 * time.Second)
-	secret := filepath.Join(r.dir, "secret")
-	must(shell("sh", "-ec", `umask 77; printf %s "$1" >"$0"`, secret, secretKey))
+	target, from, stop := r.secondCluster()
+	defer stop()
 	var out string
 	var err error
 	for i, limit := range unless(r, []time.Duration{700 * time.Millisecond, 700 * time.Millisecond, time.Minute}, []time.Duration{700 * time.Millisecond}) {
 		up := r.down(syscall.SIGKILL, r.nodes[i])
-		out, err = target.cli(limit, "import", "stock", "--checkpoint", filepath.Join(r.dir, "progress"),
-			"--from", "http://"+r.routers[0].Address, "--from-access-key", accessKey, "--from-secret-key-file", secret)
+		out, err = target.cli(limit, append([]string{"import", "stock"}, from...)...)
 		up()
 		r.say("an import ended with %v, and has copied %d items", err, len(target.contents("stock", "")))
 	}

@@ -48,7 +48,8 @@ var titles = map[int]string{
 	133: "no retry applies again after a restore", 134: "a store that is down refuses no write", 135: "an export holds its second",
 	136: "an incremental export has each change", 137: "ImportTable holds its files' items", 138: "exports stay in their places",
 	139: "the default budgets and ceiling", 140: "WarmThroughput", 141: "a late router stands aside", 142: "a cluster is founded once",
-	143: "replicas compare equal", 144: "a write for one table's ID",
+	143: "replicas compare equal", 144: "a write for one table's ID", 145: "import --follow ends with the source", 146: "a standby refuses writes until opened",
+	147: "usage is what clients were charged",
 }
 
 // A Verdict is what a record shows of one promise.
