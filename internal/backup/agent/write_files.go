@@ -64,21 +64,14 @@ func (a *Agent) writeLines(ctx context.Context, from *archive.Archive, req *wire
 	foldTo := func(second int64) *fold.Fold {
 		return fold.New(shipped.In(from), fold.Host{Pay: a.payForChanges, Forget: func(*wire.Dedup, []byte) {}}, segments, source.Fold.Sections, second)
 	}
-	smear := wire.Smear(source.Fold.SmearUs)
-	later, earlier := foldTo(smear.Second(export.AtS)), foldTo(smear.Second(export.FromS))
-	if export.FromS != 0 {
-		later.Since(smear.Second(export.FromS))
-	}
+	later, earlier := foldTo(export.AtS).Since(export.FromS), foldTo(export.FromS)
 	for i := 0; i < len(segments) && err == nil; i++ {
 		hashes, count := keyspace.Range{First: segments[i].First, Last: segments[i].Last}, int64(0)
 		base := counting(read(ctx, from, source.Backup, segments[i].Files, hashes), hashes, &count)
 		if export.FromS == 0 {
 			err = w.addItems(later.Items(ctx, hashes, base))
 		} else {
-			err = later.Differences(ctx, hashes, earlier.Items(ctx, hashes, base), func(d fold.Difference) error {
-				d.CommitUs = smear.Date(d.CommitUs)
-				return w.addDifference(wire.SchemaOf(req.Keys), d)
-			})
+			err = later.Differences(ctx, hashes, earlier.Items(ctx, hashes, base), func(d fold.Difference) error { return w.addDifference(wire.SchemaOf(req.Keys), d) })
 		}
 		if err == nil && count != segments[i].Items {
 			err = fmt.Errorf("%w: a segment of %d items has files with %d", archive.ErrDamaged, segments[i].Items, count)

@@ -68,7 +68,7 @@ func (s *Store) MakeBase(ctx context.Context, round uint64, t *wire.ShippedTable
 		return nil, err
 	}
 	for _, segment := range segments {
-		mark.FromUs = max(mark.FromUs, firstDateWith(w, segment.LatestUs))
+		mark.FromUs = max(mark.FromUs, segment.LatestUs)
 	}
 	backup := &wire.Backup{Id: t.Making, Table: t.Table, CreatedMs: int64(mark.FromUs / 1000), HasRequestIds: true}
 	if base.Backup, err = s.archive.Seal(ctx, backup, segments); err != nil {

@@ -29,13 +29,12 @@ type Reading struct {
 	timed    bool
 }
 
-// Read takes clocks that have all but their UntimedMs and PassedMs, or nil. Timed says that one process has measured all the time since the manifest's.
+// Read takes clocks that have all but their UntimedMs, or nil. Timed says that one process has measured all the time since the manifest's.
 func Read(m *wire.ShippingManifest, now *wire.NodeClocks, timed bool) Reading {
 	r := Reading{was: m.GetClocks(), now: now.CloneVT(), timed: timed}
 	if r.was == nil || now == nil {
 		return r
 	}
-	r.now.PassedMs = max(r.was.PassedMs, r.was.AgreedMs)
 	sinceMs, untimedMs := int64(now.ElapsedMs-r.was.ElapsedMs), int64(0)
 	if stepMs := now.AgreedMs - r.was.AgreedMs; !timed && stepMs < wire.MaxRecoveryDays*dayMs { // or else it was unknown, or has been put right
 		untimedMs = max(stepMs-agreedSlackMs-sinceMs, 0)
@@ -127,11 +126,10 @@ func (r Reading) noteShipments(w *wire.RecoveryWindow, shipments []*wire.Shipmen
 	for _, m := range r.unexcused(shipments) { // clocks can have shown no more seconds than have passed
 		refuse(w, m.FromUs, min(m.ToUs, m.FromUs+sinceUs+wire.MaxLeadUs))
 	}
-	smear := wire.Smear(w.SmearUs)
 	for _, s := range shipments {
-		w.LatestUs = max(w.LatestUs, smear.Date(s.ClosedUs))
+		w.LatestUs = max(w.LatestUs, s.ClosedUs)
 		for _, c := range s.Cursors {
-			w.LatestUs = max(w.LatestUs, smear.Date(c.ThroughUs))
+			w.LatestUs = max(w.LatestUs, c.ThroughUs)
 		}
 	}
 	// While control is away, a node goes on by the last time that it heard, though its clock has been put right.

@@ -53,7 +53,6 @@ var ErrNotRestorable = errors.New("the table can't be restored to that time")
 type Plan struct {
 	Base     *wire.Backup // sealed, so archive.Manifest reads it
 	Sections []*wire.ShippedSection
-	Second   int64 // of timestamps, for Applies
 }
 
 // Applies reports whether a restore to a second takes a row over what the base has. The segment is the base's that has the row's hash.
@@ -67,9 +66,8 @@ func (s *Store) Plan(ctx context.Context, t *wire.ShippedTable, second int64) (*
 	if err != nil {
 		return nil, err
 	}
-	second = wire.Smear(stretch.SmearUs).Second(second)
 	sections, err := s.Sections(ctx, stretch, second)
-	return &Plan{base, sections, second}, err
+	return &Plan{base, sections}, err
 }
 
 // Start returns the base for a restore to a second, and the links that have the changes since. It reads one link for each later base.
@@ -88,7 +86,7 @@ func (s *Store) Start(ctx context.Context, t *wire.ShippedTable, second int64) (
 				last = at
 			}
 			if at = link.PreviousBase; SecondOf(link.Base.GetMark().GetFromUs()) <= second {
-				return link.Base.Backup, &wire.ShippedStretch{Last: last, After: link.Base.After, SmearUs: w.SmearUs}, nil
+				return link.Base.Backup, &wire.ShippedStretch{Last: last, After: link.Base.After}, nil
 			}
 		}
 	}
@@ -98,7 +96,7 @@ func (s *Store) Start(ctx context.Context, t *wire.ShippedTable, second int64) (
 // linksToMilestone is also how many are read at once, which hides a remote store's latency.
 const linksToMilestone = 64
 
-// Sections returns those of some links that have changes up to a second of timestamps, the latest first.
+// Sections returns those of some links that have changes up to a second, the latest first.
 func (s *Store) Sections(ctx context.Context, stretch *wire.ShippedStretch, second int64) ([]*wire.ShippedSection, error) {
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(linksToMilestone)

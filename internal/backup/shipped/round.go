@@ -122,7 +122,7 @@ func abandonBase(m *wire.ShippingManifest, t *wire.ShippedTable) {
 // Include has the round ship a table that has been described, now or before. Its partitions must be as they were before any order is given.
 func (r *Round) Include(id uint64, partitions []Partition) {
 	t := r.entries[id]
-	p := &progress{ShippedTable: t, planned: partitions, command: &wire.ShipCommand{Line: r.next.Line, Round: r.next.Round, Window: r.next.Round, SmearUs: r.next.SmearUs}}
+	p := &progress{ShippedTable: t, planned: partitions, command: &wire.ShipCommand{Line: r.next.Line, Round: r.next.Round, Window: r.next.Round}}
 	p.left.Set(keyspace.All, struct{}{})
 	if w := OpenWindow(t); w != nil {
 		p.command.Window, p.command.WholeRound = w.Began, t.Cursors[0].Round
@@ -217,11 +217,10 @@ func (r *Round) Close(ctx context.Context, s *Store, bases map[string]*Base, pol
 			p.Making = baseID(r.next.Line, r.next.Round, id)
 		}
 	}
-	r.next.Tables = slices.SortedFunc(maps.Values(r.entries), func(a, b *wire.ShippedTable) int { return cmp.Compare(a.Table.Id, b.Table.Id) })
-	r.smearIfDue()
-	r.next.Tables = slices.DeleteFunc(r.next.Tables, func(t *wire.ShippedTable) bool {
+	r.next.Tables = slices.DeleteFunc(slices.Collect(maps.Values(r.entries)), func(t *wire.ShippedTable) bool {
 		return t.Ending != wire.ShippedTable_NOT_ENDED && len(t.Windows) == 0
 	})
+	slices.SortFunc(r.next.Tables, func(a, b *wire.ShippedTable) int { return cmp.Compare(a.Table.Id, b.Table.Id) })
 	if err := links.Flush(ctx); err != nil {
 		return nil, err
 	}
@@ -241,7 +240,7 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 	case w == nil && !answered, r.clocks.mustWait(p.shipments):
 		return nil
 	case w == nil:
-		w = r.newWindow()
+		w = &wire.RecoveryWindow{Began: r.next.Round, Oldest: &wire.BaseMark{FirstRound: r.next.Round}}
 		p.Windows = append(p.Windows, w)
 	}
 	r.clocks.noteShipments(w, p.shipments, r.next.ElapsedMs)
@@ -254,7 +253,7 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 		for _, c := range s.Cursors {
 			cursors.Set(c.Range(), c)
 		}
-		link.Sections, closedUs = append(link.Sections, s.Sections...), min(closedUs, wire.Smear(w.SmearUs).Date(s.ClosedUs))
+		link.Sections, closedUs = append(link.Sections, s.Sections...), min(closedUs, s.ClosedUs)
 	}
 	p.Cursors, p.Behind = nil, p.cutShort
 	for hashes, c := range cursors.Overlapping(keyspace.All) {

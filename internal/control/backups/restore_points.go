@@ -135,7 +135,7 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	table.Items, table.Bytes, table.IndexCounts = base.Table.Items, max(base.Table.Bytes, table.ItemBytes()), nil
 	backup.Table, backup.CreatedMs, backup.HasRequestIds = table, found.second*1000, true
 	backup.Point = &wire.RestorePoint{
-		Table: table.Name, TableId: table.Id, Line: found.past.manifest.Line, AtS: found.second, LastLink: stretch.Last, AfterLink: stretch.After, SmearUs: stretch.SmearUs,
+		Table: table.Name, TableId: table.Id, Line: found.past.manifest.Line, AtS: found.second, LastLink: stretch.Last, AfterLink: stretch.After,
 	}
 	return backup, nil
 }

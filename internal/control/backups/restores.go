@@ -108,9 +108,8 @@ func foldOf(ctx context.Context, store *Store, point *wire.RestorePoint) (*wire.
 	if point == nil {
 		return nil, nil
 	}
-	second := wire.Smear(point.SmearUs).Second(point.AtS)
-	sections, err := shipped.In(store.Archive).Sections(ctx, &wire.ShippedStretch{Last: point.LastLink, After: point.AfterLink}, second)
-	return &wire.Fold{AtS: second, Sections: sections}, err
+	sections, err := shipped.In(store.Archive).Sections(ctx, &wire.ShippedStretch{Last: point.LastLink, After: point.AfterLink}, point.AtS)
+	return &wire.Fold{AtS: point.AtS, Sections: sections}, err
 }
 
 // sectionsInStep keeps a call to a node at about 15 MB. One hash is in fewer: a week has 10,080 rounds.

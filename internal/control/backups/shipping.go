@@ -115,9 +115,6 @@ func (s *Shipper) CatchUp(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
 	defer cancel()
 	id, second := tables[at].Table.Id, shipped.SecondOf(uint64(s.date())*1000)
-	if shipped.OpenWindow(tables[at]).SmearUs > uint64(second)*1e6 { // it may be rounded down
-		second++
-	}
 	wait.For(ctx, time.Duration(second*1000-s.date())*time.Millisecond)
 	for w := shipped.OpenWindow(tables[at]); w != nil && int64(w.ToUs/1e6) < second; w = shipped.OpenWindow(shipped.Find(s.Manifest(), id)) {
 		s.mu.Lock()
@@ -260,10 +257,6 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 	}
 	for _, t := range r.Broken() {
 		slog.Warn("a table's history has a gap, and no time in it can be restored", "table", t.Name)
-		s.Wake()
-	}
-	if next.SmearUs != last.SmearUs {
-		slog.Warn("writes are dated far ahead, so every table's history begins anew, with timestamps at half speed", "until", time.UnixMicro(int64(next.SmearUs)).UTC())
 		s.Wake()
 	}
 	s.edits.drop(len(edits))

@@ -16,8 +16,6 @@ type agentClocks struct {
 	mu              sync.Mutex
 	wrongBy, spread time.Duration
 	clockUs         uint64
-	smear           wire.Smear
-	agreedLag       time.Duration
 	seen            []*wire.Misdating
 }
 
@@ -32,15 +30,7 @@ func (a *agentClocks) set(wrongBy, spread time.Duration) {
 func (a *agentClocks) read() *wire.NodeClocks {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return &wire.NodeClocks{EarliestUs: a.dateUs(), LatestUs: a.dateUs() + uint64(a.spread.Microseconds()), AgreedMs: time.Now().Add(-a.agreedLag).UnixMilli()}
-}
-
-func (a *agentClocks) follow(cmd *wire.ShipCommand) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if cmd != nil && cmd.Window == cmd.Round {
-		a.smear, a.seen = wire.Smear(cmd.SmearUs), nil
-	}
+	return &wire.NodeClocks{EarliestUs: a.dateUs(), LatestUs: a.dateUs() + uint64(a.spread.Microseconds()), AgreedMs: time.Now().UnixMilli()}
 }
 
 // stamp dates a write, and notes a lead as a shard does.
@@ -48,11 +38,10 @@ func (a *agentClocks) stamp() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	date := a.dateUs()
-	a.clockUs = max(a.clockUs, a.smear.Timestamp(date+uint64(a.spread.Microseconds())))
-	if toUs := a.smear.Date(a.clockUs); toUs > date+wire.MaxLeadUs {
-		a.seen = append(a.seen, &wire.Misdating{FromUs: date, ToUs: toUs, LeadUs: toUs - date})
+	if a.clockUs = max(a.clockUs, date+uint64(a.spread.Microseconds())); a.clockUs > date+wire.MaxLeadUs {
+		a.seen = append(a.seen, &wire.Misdating{FromUs: date, ToUs: a.clockUs, LeadUs: a.clockUs - date})
 		if n := len(a.seen); n > 1 && a.seen[n-1].ToUs-a.seen[n-2].ToUs <= 1e6 && a.seen[n-2].FromUs <= date && a.seen[n-2].LeadUs >= a.seen[n-1].LeadUs {
-			a.seen[n-2].ToUs, a.seen = toUs, a.seen[:n-1]
+			a.seen[n-2].ToUs, a.seen = a.clockUs, a.seen[:n-1]
 		}
 	}
 	return a.clockUs
@@ -79,7 +68,7 @@ func (s *clockStory) pass(d, wrongBy, spread time.Duration) int64 {
 	s.agent.clocks.set(wrongBy, spread)
 	for range d / time.Second {
 		s.stamps, s.wrongBy = append(s.stamps, s.agent.clocks.stamp()), append(s.wrongBy, wrongBy.Abs()+spread)
-		if time.Sleep(time.Second); s.Shipper != nil && len(s.stamps)%(7+len(s.stamps)/3000*600) == 0 {
+		if time.Sleep(time.Second); s.Shipper != nil && len(s.stamps)%7 == 0 {
 			s.checkOffers()
 		}
 	}
@@ -97,14 +86,8 @@ func (s *clockStory) windows() []*wire.Timeline_Window {
 // checkOffers judges every second that has passed, and that can be restored.
 func (s *clockStory) checkOffers() {
 	for _, w := range s.windows() {
-		var smear wire.Smear
-		if point, err := s.m.Pasts.FindRestorePoint(s.Context(), &wire.RestorePoint{Table: "players", Line: s.Manifest().Line, AtS: w.FirstS}); err == nil {
-			smear = wire.Smear(point.Point.SmearUs)
-		} else {
-			s.Fatal(err)
-		}
 		for at := max(w.FirstS-s.first, 0); at <= w.LastS-s.first && at < int64(len(s.stamps)); at++ {
-			held, _ := slices.BinarySearch(s.stamps, uint64(smear.Second(s.first+at))*1e6+1)
+			held, _ := slices.BinarySearch(s.stamps, uint64(s.first+at)*1e6+1)
 			if off := time.Duration(int64(held)-1-at) * time.Second; off.Abs() > slices.Max(s.wrongBy[max(at-1, 0):min(int(at)+2, len(s.stamps))])+4*time.Second {
 				s.Fatalf("after %d s, a restore to second %d is off by %v, and clocks were by %v", len(s.stamps), at, off, s.wrongBy[at])
 			}
@@ -251,42 +234,4 @@ func TestClocksThatAreSlowOrApartLeaveRecoveryWhole(t *testing.T) {
 			s.want(false, before+60) // a quiet partition's later writes may be dated before it
 		})
 	})
-}
-
-func TestSecondsAreRestorableSoonAfterALargeLead(t *testing.T) {
-	tellClockStory(t, "twice", 0, func(s *clockStory) {
-		s.elect(func() {
-			good := []int64{s.pass(5*minute, 0, 0) - 70}
-			for _, lead := range []time.Duration{100 * 24 * time.Hour, 150 * 24 * time.Hour} {
-				s.pass(2*minute, lead, 0)
-				good = append(good, s.pass(2*minute, 0, 0), s.pass(time.Second, 0, 0))
-				s.pass(3*minute, 0, 0)
-				if s.want(true, good...); s.Lag().Behind > 62*time.Second || len(s.HeldUp()) > 0 {
-					s.Errorf("after a lead of %v: %+v, and it says %q", lead, s.Lag(), s.HeldUp())
-				}
-			}
-		})
-	})
-	tellClockStory(t, "until the date has caught up", 0, func(s *clockStory) {
-		s.elect(func() {
-			s.pass(5*minute, 0, 0)
-			s.pass(time.Second, 65*minute, 0)
-			soon, last := s.pass(2*minute, 0, 0), s.pass(135*minute, 0, 0)-70
-			if w := s.windows(); w[len(w)-1].FirstS > soon || w[len(w)-1].LastS < last || s.stamps[len(s.stamps)-1] > uint64(time.Now().UnixMicro()) {
-				s.Errorf("the windows are %v, and the last timestamp is %d", w, s.stamps[len(s.stamps)-1])
-			}
-		})
-	})
-	for name, agreedLag := range map[string]time.Duration{"but not of slow clocks": 0, "nor if every machine has booted with one": 2 * time.Hour} {
-		tellClockStory(t, name, 0, func(s *clockStory) {
-			s.elect(func() { s.pass(5*minute, 0, 0) })
-			s.agent.clocks.agreedLag = agreedLag
-			s.pass(time.Second, -2*time.Hour, 0)
-			s.elect(func() {
-				if s.pass(5*minute, -2*time.Hour, 0); s.Manifest().SmearUs != 0 {
-					s.Error("seconds that have passed are being given to new writes")
-				}
-			})
-		})
-	}
 }

@@ -42,7 +42,6 @@ func (a *shippingAgent) Ship(ctx context.Context, r *wire.ShipRequest, _ ...grpc
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	a.clocks.follow(r.Orders[0].Command)
 	now, hold, response := a.clocks.stamp(), a.store.NewHold(r), new(wire.ShipResponse)
 	for _, order := range r.Orders {
 		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: now, Misdatings: a.clocks.take()}

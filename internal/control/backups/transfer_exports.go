@@ -122,7 +122,7 @@ func (ts *Transfers) writeExport(ctx context.Context, job *wire.BackupJob, t *wi
 	parts, err := ts.eachPart(ctx, job, len(groups), "InternalError", func(ctx context.Context, agent wire.BackupAgentClient, part int) (*wire.TransferPart, error) {
 		segments := groups[part]
 		sections := overlapping(fold.Sections, keyspace.Range{First: segments[0].First, Last: segments[len(segments)-1].Last})
-		source := &wire.LoadRequest{Url: ts.m.store.url, Backup: base.Id, Segment: segments[0], Fold: &wire.Fold{LaterSegments: segments[1:], Sections: sections, SmearUs: base.Point.SmearUs}}
+		source := &wire.LoadRequest{Url: ts.m.store.url, Backup: base.Id, Segment: segments[0], Fold: &wire.Fold{LaterSegments: segments[1:], Sections: sections}}
 		return agent.WriteFiles(ctx, &wire.WriteFilesRequest{Source: source, Place: place.url, Transfer: t, Keys: keysOf(base.Table)})
 	})
 	if err != nil {
@@ -168,7 +168,7 @@ func (ts *Transfers) awaitBase(ctx context.Context, job *wire.BackupJob) (*wire.
 		if err := cmp.Or(err, lastErr); err != nil {
 			return nil, err
 		}
-		base.Point = &wire.RestorePoint{AtS: at, LastLink: last.Last, AfterLink: first.After, SmearUs: last.SmearUs}
+		base.Point = &wire.RestorePoint{AtS: at, LastLink: last.Last, AfterLink: first.After}
 		return base, nil
 	}
 }

@@ -62,14 +62,12 @@ func IsLate(st *wire.PartitionState, cmd *wire.ShipCommand) bool {
 	return slices.ContainsFunc(st.History.GetShipping().GetMarks(), func(m *wire.ShippingState_Mark) bool { return m.Round > cmd.Round })
 }
 
-func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand, dateUs uint64) (took bool) {
+func applyShip(st *wire.PartitionState, cmd *wire.ShipCommand) (took bool) {
 	s := st.History.GetShipping()
 	switch begins := cmd.Window == cmd.Round; {
 	case cmd.Generation != st.Desc.Generation || s == nil && begins || IsLate(st, cmd):
 		return false
 	case begins:
-		s.SmearUs = cmd.SmearUs
-		followDate(st, dateUs)
 		s.Window, s.Marks, s.Misdatings, s.ShippedUs, s.WholeRound = cmd.Window, nil, nil, st.TimestampUs, 0
 	case !fits(st, cmd):
 		BreakWindow(st) // or its clock could pass the cursor, and the next round would find nothing wrong

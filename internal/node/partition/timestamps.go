@@ -26,18 +26,6 @@ func NeedsDate(st *wire.PartitionState, cmd *wire.Command) bool {
 	return false
 }
 
-// SmearOf returns what relates the partition's timestamps to dates.
-func SmearOf(st *wire.PartitionState) wire.Smear {
-	return wire.Smear(st.History.GetShipping().GetSmearUs())
-}
-
-// followDate takes a command's LeastUs.
-func followDate(st *wire.PartitionState, dateUs uint64) {
-	if dateUs != 0 {
-		st.TimestampUs = max(st.TimestampUs, SmearOf(st).Timestamp(dateUs)-1)
-	}
-}
-
 // stampWrite gives an entry its timestamps, puts the first in its commitments and locks, and files its rows.
 func stampWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
 	for it := range cmd.Items {

@@ -48,7 +48,7 @@ func (w *leadWatch) look(g *group) {
 	if round == 0 {
 		return
 	}
-	dateUs, timestampUs := uint64(1), partition.SmearOf(st).Date(st.TimestampUs)
+	dateUs := uint64(1)
 	for _, m := range st.Desc.Members {
 		dateUs = max(dateUs, 1000*uint64(max(g.s.cfg.Env.WallClock(m.Address), 0)))
 	}
@@ -57,14 +57,14 @@ func (w *leadWatch) look(g *group) {
 		sinceUs = 0
 	}
 	switch lastUs := dateUs - sinceUs; {
-	case timestampUs <= dateUs+wire.MaxLeadUs:
+	case st.TimestampUs <= dateUs+wire.MaxLeadUs:
 		w.fromUs = 0
 	case w.fromUs == 0 || max(lastUs, w.dateUs)-min(lastUs, w.dateUs) > wire.MaxLeadUs: // the clocks have been set
 		w.fromUs = lastUs
 	}
-	w.noteFall(timestampUs, dateOf(g.s.host, st.Desc), dateUs)
+	w.noteFall(st.TimestampUs, dateOf(g.s.host, st.Desc), dateUs)
 	if w.dateUs, w.at = dateUs, g.s.now; w.fromUs != 0 {
-		w.seen = partition.WithMisdating(w.seen, &wire.Misdating{FromUs: w.fromUs, ToUs: timestampUs, LeadUs: timestampUs - dateUs})
+		w.seen = partition.WithMisdating(w.seen, &wire.Misdating{FromUs: w.fromUs, ToUs: st.TimestampUs, LeadUs: st.TimestampUs - dateUs})
 	}
 }
 

@@ -189,8 +189,7 @@ type Fold struct {
 	AtS   int64                  `protobuf:"varint,1,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"` // those that were committed up to this second
 	// Every section has to be read for each call, so one takes all of a partition's segments. These follow the request's own.
 	LaterSegments []*BackupSegment  `protobuf:"bytes,2,rep,name=later_segments,json=laterSegments,proto3" json:"later_segments,omitempty"`
-	Sections      []*ShippedSection `protobuf:"bytes,3,rep,name=sections,proto3" json:"sections,omitempty"`               // all that may have changes to those segments' hashes
-	SmearUs       uint64            `protobuf:"varint,4,opt,name=smear_us,json=smearUs,proto3" json:"smear_us,omitempty"` // for an export, whose times are dates. at_s is a second of timestamps already
+	Sections      []*ShippedSection `protobuf:"bytes,3,rep,name=sections,proto3" json:"sections,omitempty"` // all that may have changes to those segments' hashes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,13 +243,6 @@ func (x *Fold) GetSections() []*ShippedSection {
 		return x.Sections
 	}
 	return nil
-}
-
-func (x *Fold) GetSmearUs() uint64 {
-	if x != nil {
-		return x.SmearUs
-	}
-	return 0
 }
 
 // A WriteFilesRequest has a node write one part of an export. Whichever node does it, the files have the same names and contents.
@@ -623,12 +615,11 @@ const file_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\x06R\x05table\x124\n" +
 	"\asegment\x18\x04 \x01(\v2\x1a.heatsink.v1.BackupSegmentR\asegment\x12%\n" +
-	"\x04fold\x18P \x01(\v2\x11.heatsink.v1.FoldR\x04fold\"\xb0\x01\n" +
+	"\x04fold\x18P \x01(\v2\x11.heatsink.v1.FoldR\x04fold\"\x95\x01\n" +
 	"\x04Fold\x12\x11\n" +
 	"\x04at_s\x18\x01 \x01(\x03R\x03atS\x12A\n" +
 	"\x0elater_segments\x18\x02 \x03(\v2\x1a.heatsink.v1.BackupSegmentR\rlaterSegments\x127\n" +
-	"\bsections\x18\x03 \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\x12\x19\n" +
-	"\bsmear_us\x18\x04 \x01(\x04R\asmearUs\"\xbd\x01\n" +
+	"\bsections\x18\x03 \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\"\xbd\x01\n" +
 	"\x11WriteFilesRequest\x120\n" +
 	"\x06source\x18\x01 \x01(\v2\x18.heatsink.v1.LoadRequestR\x06source\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x121\n" +

@@ -69,7 +69,6 @@ func (m *Fold) CloneVT() *Fold {
 	}
 	r := new(Fold)
 	r.AtS = m.AtS
-	r.SmearUs = m.SmearUs
 	if rhs := m.LaterSegments; rhs != nil {
 		tmpContainer := make([]*BackupSegment, len(rhs))
 		for k, v := range rhs {
@@ -325,9 +324,6 @@ func (this *Fold) EqualVT(that *Fold) bool {
 				return false
 			}
 		}
-	}
-	if this.SmearUs != that.SmearUs {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -705,11 +701,6 @@ func (m *Fold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SmearUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmearUs))
-		i--
-		dAtA[i] = 0x20
 	}
 	if len(m.Sections) > 0 {
 		for iNdEx := len(m.Sections) - 1; iNdEx >= 0; iNdEx-- {
@@ -1150,9 +1141,6 @@ func (m *Fold) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.SmearUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmearUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1781,25 +1769,6 @@ func (m *Fold) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

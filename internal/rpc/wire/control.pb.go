@@ -3168,7 +3168,6 @@ type RestorePoint struct {
 	// The ShippedStretch that has the changes since the base.
 	LastLink      *StoredPart `protobuf:"bytes,6,opt,name=last_link,json=lastLink,proto3" json:"last_link,omitempty"`
 	AfterLink     uint64      `protobuf:"varint,7,opt,name=after_link,json=afterLink,proto3" json:"after_link,omitempty"`
-	SmearUs       uint64      `protobuf:"varint,8,opt,name=smear_us,json=smearUs,proto3" json:"smear_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3248,13 +3247,6 @@ func (x *RestorePoint) GetLastLink() *StoredPart {
 func (x *RestorePoint) GetAfterLink() uint64 {
 	if x != nil {
 		return x.AfterLink
-	}
-	return 0
-}
-
-func (x *RestorePoint) GetSmearUs() uint64 {
-	if x != nil {
-		return x.SmearUs
 	}
 	return 0
 }
@@ -5225,7 +5217,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0fTransferRequest\x121\n" +
 	"\btransfer\x18\x01 \x01(\v2\x15.heatsink.v1.TransferR\btransfer\x12(\n" +
 	"\x05table\x18\x02 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02by\"\xee\x01\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"\xd3\x01\n" +
 	"\fRestorePoint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\x06R\x04line\x12\x11\n" +
@@ -5234,8 +5226,7 @@ const file_control_proto_rawDesc = "" +
 	"\btable_id\x18\x05 \x01(\x06R\atableId\x124\n" +
 	"\tlast_link\x18\x06 \x01(\v2\x17.heatsink.v1.StoredPartR\blastLink\x12\x1d\n" +
 	"\n" +
-	"after_link\x18\a \x01(\x04R\tafterLink\x12\x19\n" +
-	"\bsmear_us\x18\b \x01(\x04R\asmearUs\"\x95\x03\n" +
+	"after_link\x18\a \x01(\x04R\tafterLink\"\x95\x03\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x06R\atableId\x126\n" +

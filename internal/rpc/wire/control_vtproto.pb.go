@@ -943,7 +943,6 @@ func (m *RestorePoint) CloneVT() *RestorePoint {
 	r.TableId = m.TableId
 	r.LastLink = m.LastLink.CloneVT()
 	r.AfterLink = m.AfterLink
-	r.SmearUs = m.SmearUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2910,9 +2909,6 @@ func (this *RestorePoint) EqualVT(that *RestorePoint) bool {
 		return false
 	}
 	if this.AfterLink != that.AfterLink {
-		return false
-	}
-	if this.SmearUs != that.SmearUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6583,11 +6579,6 @@ func (m *RestorePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SmearUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmearUs))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.AfterLink != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterLink))
 		i--
@@ -9397,9 +9388,6 @@ func (m *RestorePoint) SizeVT() (n int) {
 	}
 	if m.AfterLink != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterLink))
-	}
-	if m.SmearUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmearUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17326,25 +17314,6 @@ func (m *RestorePoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterLink |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -85,8 +85,6 @@ type ShippingManifest struct {
 	Discarded     []string          `protobuf:"bytes,7,rep,name=discarded,proto3" json:"discarded,omitempty"`                                                                       // the bases that it no longer needs, and that have yet to be deleted
 	Pruned        map[uint32]uint64 `protobuf:"bytes,8,rep,name=pruned,proto3" json:"pruned,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each shelf of this line: the first round whose files may still be there
 	Clocks        *NodeClocks       `protobuf:"bytes,9,opt,name=clocks,proto3" json:"clocks,omitempty"`                                                                             // as they were last known
-	SmearUs       uint64            `protobuf:"varint,10,opt,name=smear_us,json=smearUs,proto3" json:"smear_us,omitempty"`                                                          // the Smear of every window that has begun since the next
-	SmearedFromUs uint64            `protobuf:"varint,11,opt,name=smeared_from_us,json=smearedFromUs,proto3" json:"smeared_from_us,omitempty"`                                      // no earlier window goes beyond this, and no later one reaches back to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,20 +182,6 @@ func (x *ShippingManifest) GetClocks() *NodeClocks {
 	return nil
 }
 
-func (x *ShippingManifest) GetSmearUs() uint64 {
-	if x != nil {
-		return x.SmearUs
-	}
-	return 0
-}
-
-func (x *ShippingManifest) GetSmearedFromUs() uint64 {
-	if x != nil {
-		return x.SmearedFromUs
-	}
-	return 0
-}
-
 // NodeClocks are what the nodes' wall clocks showed at one moment. See clock.Poll.Span.
 type NodeClocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -206,7 +190,6 @@ type NodeClocks struct {
 	ElapsedMs     uint64                 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // the manifest's, at that moment
 	AgreedMs      int64                  `protobuf:"varint,4,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`    // see clock.Tally.Agreed. It times the stretches in which no control process was elected
 	UntimedMs     uint64                 `protobuf:"varint,5,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"` // the sum of those, which elapsed_ms lacks
-	PassedMs      int64                  `protobuf:"varint,6,opt,name=passed_ms,json=passedMs,proto3" json:"passed_ms,omitempty"`    // the latest that agreed_ms has been
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,13 +255,6 @@ func (x *NodeClocks) GetAgreedMs() int64 {
 func (x *NodeClocks) GetUntimedMs() uint64 {
 	if x != nil {
 		return x.UntimedMs
-	}
-	return 0
-}
-
-func (x *NodeClocks) GetPassedMs() int64 {
-	if x != nil {
-		return x.PassedMs
 	}
 	return 0
 }
@@ -462,7 +438,7 @@ func (x *ShippedTable) GetBehind() bool {
 	return false
 }
 
-// A RecoveryWindow is a stretch of a table's history without a gap. Its times, and those of its links and marks, are the dates for which commit times stand, in microseconds since 1970.
+// A RecoveryWindow is a stretch of a table's history without a gap. Its times are commit times, in microseconds since 1970.
 type RecoveryWindow struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FromUs     uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`            // its oldest base's; zero until it has one
@@ -474,7 +450,6 @@ type RecoveryWindow struct {
 	Milestone  *StoredPart            `protobuf:"bytes,11,opt,name=milestone,proto3" json:"milestone,omitempty"`                    // the latest whose number is a multiple of 64
 	Began      uint64                 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`                           // the round
 	Misdatings []*Misdating           `protobuf:"bytes,780,rep,name=misdatings,proto3" json:"misdatings,omitempty"`                 // in order, and apart
-	SmearUs    uint64                 `protobuf:"varint,785,opt,name=smear_us,json=smearUs,proto3" json:"smear_us,omitempty"`       // see Smear
 	Ahead      *Misdating             `protobuf:"bytes,782,opt,name=ahead,proto3" json:"ahead,omitempty"`                           // while its timestamps lead every clock: from those clocks to its latest_us
 	LatestUs   uint64                 `protobuf:"varint,783,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`    // the latest timestamp that any of its partitions has told of
 	UntimedMs  uint64                 `protobuf:"varint,784,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"` // that of the NodeClocks, when to_us last rose
@@ -578,13 +553,6 @@ func (x *RecoveryWindow) GetMisdatings() []*Misdating {
 		return x.Misdatings
 	}
 	return nil
-}
-
-func (x *RecoveryWindow) GetSmearUs() uint64 {
-	if x != nil {
-		return x.SmearUs
-	}
-	return 0
 }
 
 func (x *RecoveryWindow) GetAhead() *Misdating {
@@ -871,8 +839,7 @@ func (x *ShippedBase) GetMark() *BaseMark {
 type ShippedStretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Last          *StoredPart            `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`                    // the number of the link before its first
-	SmearUs       uint64                 `protobuf:"varint,3,opt,name=smear_us,json=smearUs,proto3" json:"smear_us,omitempty"` // its window's
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"` // the number of the link before its first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,13 +884,6 @@ func (x *ShippedStretch) GetLast() *StoredPart {
 func (x *ShippedStretch) GetAfter() uint64 {
 	if x != nil {
 		return x.After
-	}
-	return 0
-}
-
-func (x *ShippedStretch) GetSmearUs() uint64 {
-	if x != nil {
-		return x.SmearUs
 	}
 	return 0
 }
@@ -978,7 +938,7 @@ var File_shipped_proto protoreflect.FileDescriptor
 
 const file_shipped_proto_rawDesc = "" +
 	"\n" +
-	"\rshipped.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\rhistory.proto\x1a\x0eshipping.proto\"\xf2\x03\n" +
+	"\rshipped.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\rhistory.proto\x1a\x0eshipping.proto\"\xaf\x03\n" +
 	"\x10ShippingManifest\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -990,13 +950,10 @@ const file_shipped_proto_rawDesc = "" +
 	"\tancestors\x18\x06 \x03(\v2\x15.heatsink.v1.AncestorR\tancestors\x12\x1c\n" +
 	"\tdiscarded\x18\a \x03(\tR\tdiscarded\x12A\n" +
 	"\x06pruned\x18\b \x03(\v2).heatsink.v1.ShippingManifest.PrunedEntryR\x06pruned\x12/\n" +
-	"\x06clocks\x18\t \x01(\v2\x17.heatsink.v1.NodeClocksR\x06clocks\x12\x19\n" +
-	"\bsmear_us\x18\n" +
-	" \x01(\x04R\asmearUs\x12&\n" +
-	"\x0fsmeared_from_us\x18\v \x01(\x04R\rsmearedFromUs\x1a9\n" +
+	"\x06clocks\x18\t \x01(\v2\x17.heatsink.v1.NodeClocksR\x06clocks\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc2\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
 	"\n" +
 	"NodeClocks\x12\x1f\n" +
 	"\vearliest_us\x18\x01 \x01(\x04R\n" +
@@ -1006,8 +963,7 @@ const file_shipped_proto_rawDesc = "" +
 	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\x12\x1b\n" +
 	"\tagreed_ms\x18\x04 \x01(\x03R\bagreedMs\x12\x1d\n" +
 	"\n" +
-	"untimed_ms\x18\x05 \x01(\x04R\tuntimedMs\x12\x1b\n" +
-	"\tpassed_ms\x18\x06 \x01(\x03R\bpassedMs\"\xc9\x01\n" +
+	"untimed_ms\x18\x05 \x01(\x04R\tuntimedMs\"\xc9\x01\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -1032,7 +988,7 @@ const file_shipped_proto_rawDesc = "" +
 	"\tNOT_ENDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"TURNED_OFF\x10\x01\x12\v\n" +
-	"\aDELETED\x10\x02\"\x88\x05\n" +
+	"\aDELETED\x10\x02\"\xec\x04\n" +
 	"\x0eRecoveryWindow\x12\x17\n" +
 	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
 	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\x12+\n" +
@@ -1045,8 +1001,7 @@ const file_shipped_proto_rawDesc = "" +
 	"\x05began\x18\f \x01(\x04R\x05began\x127\n" +
 	"\n" +
 	"misdatings\x18\x8c\x06 \x03(\v2\x16.heatsink.v1.MisdatingR\n" +
-	"misdatings\x12\x1a\n" +
-	"\bsmear_us\x18\x91\x06 \x01(\x04R\asmearUs\x12-\n" +
+	"misdatings\x12-\n" +
 	"\x05ahead\x18\x8e\x06 \x01(\v2\x16.heatsink.v1.MisdatingR\x05ahead\x12\x1c\n" +
 	"\tlatest_us\x18\x8f\x06 \x01(\x04R\blatestUs\x12\x1e\n" +
 	"\n" +
@@ -1075,11 +1030,10 @@ const file_shipped_proto_rawDesc = "" +
 	"\vShippedBase\x12+\n" +
 	"\x06backup\x18\x01 \x01(\v2\x13.heatsink.v1.BackupR\x06backup\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12)\n" +
-	"\x04mark\x18\x03 \x01(\v2\x15.heatsink.v1.BaseMarkR\x04mark\"n\n" +
+	"\x04mark\x18\x03 \x01(\v2\x15.heatsink.v1.BaseMarkR\x04mark\"S\n" +
 	"\x0eShippedStretch\x12+\n" +
 	"\x04last\x18\x01 \x01(\v2\x17.heatsink.v1.StoredPartR\x04last\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x19\n" +
-	"\bsmear_us\x18\x03 \x01(\x04R\asmearUs\":\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\":\n" +
 	"\vShippedRows\x12+\n" +
 	"\x04rows\x18\x01 \x03(\v2\x17.heatsink.v1.HistoryRowR\x04rowsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 

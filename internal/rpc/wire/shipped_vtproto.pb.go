@@ -30,8 +30,6 @@ func (m *ShippingManifest) CloneVT() *ShippingManifest {
 	r.WrittenMs = m.WrittenMs
 	r.ElapsedMs = m.ElapsedMs
 	r.Clocks = m.Clocks.CloneVT()
-	r.SmearUs = m.SmearUs
-	r.SmearedFromUs = m.SmearedFromUs
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*ShippedTable, len(rhs))
 		for k, v := range rhs {
@@ -79,7 +77,6 @@ func (m *NodeClocks) CloneVT() *NodeClocks {
 	r.ElapsedMs = m.ElapsedMs
 	r.AgreedMs = m.AgreedMs
 	r.UntimedMs = m.UntimedMs
-	r.PassedMs = m.PassedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -167,7 +164,6 @@ func (m *RecoveryWindow) CloneVT() *RecoveryWindow {
 	r.Links = m.Links
 	r.Milestone = m.Milestone.CloneVT()
 	r.Began = m.Began
-	r.SmearUs = m.SmearUs
 	r.Ahead = m.Ahead.CloneVT()
 	r.LatestUs = m.LatestUs
 	r.UntimedMs = m.UntimedMs
@@ -269,7 +265,6 @@ func (m *ShippedStretch) CloneVT() *ShippedStretch {
 	r := new(ShippedStretch)
 	r.Last = m.Last.CloneVT()
 	r.After = m.After
-	r.SmearUs = m.SmearUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -380,12 +375,6 @@ func (this *ShippingManifest) EqualVT(that *ShippingManifest) bool {
 	if !this.Clocks.EqualVT(that.Clocks) {
 		return false
 	}
-	if this.SmearUs != that.SmearUs {
-		return false
-	}
-	if this.SmearedFromUs != that.SmearedFromUs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -415,9 +404,6 @@ func (this *NodeClocks) EqualVT(that *NodeClocks) bool {
 		return false
 	}
 	if this.UntimedMs != that.UntimedMs {
-		return false
-	}
-	if this.PassedMs != that.PassedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -606,9 +592,6 @@ func (this *RecoveryWindow) EqualVT(that *RecoveryWindow) bool {
 	if this.UntimedMs != that.UntimedMs {
 		return false
 	}
-	if this.SmearUs != that.SmearUs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -738,9 +721,6 @@ func (this *ShippedStretch) EqualVT(that *ShippedStretch) bool {
 	if this.After != that.After {
 		return false
 	}
-	if this.SmearUs != that.SmearUs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -813,16 +793,6 @@ func (m *ShippingManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SmearedFromUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmearedFromUs))
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.SmearUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmearUs))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.Clocks != nil {
 		size, err := m.Clocks.MarshalToSizedBufferVT(dAtA[:i])
@@ -935,11 +905,6 @@ func (m *NodeClocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.PassedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedMs))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.UntimedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedMs))
@@ -1166,13 +1131,6 @@ func (m *RecoveryWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SmearUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmearUs))
-		i--
-		dAtA[i] = 0x31
-		i--
-		dAtA[i] = 0x88
 	}
 	if m.UntimedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedMs))
@@ -1550,11 +1508,6 @@ func (m *ShippedStretch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SmearUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmearUs))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.After != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.After))
 		i--
@@ -1666,12 +1619,6 @@ func (m *ShippingManifest) SizeVT() (n int) {
 		l = m.Clocks.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SmearUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmearUs))
-	}
-	if m.SmearedFromUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmearedFromUs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1696,9 +1643,6 @@ func (m *NodeClocks) SizeVT() (n int) {
 	}
 	if m.UntimedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntimedMs))
-	}
-	if m.PassedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1840,9 +1784,6 @@ func (m *RecoveryWindow) SizeVT() (n int) {
 	if m.UntimedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntimedMs))
 	}
-	if m.SmearUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SmearUs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1944,9 +1885,6 @@ func (m *ShippedStretch) SizeVT() (n int) {
 	}
 	if m.After != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
-	}
-	if m.SmearUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmearUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2299,44 +2237,6 @@ func (m *ShippingManifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearedFromUs", wireType)
-			}
-			m.SmearedFromUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearedFromUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2479,25 +2379,6 @@ func (m *NodeClocks) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntimedMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassedMs", wireType)
-			}
-			m.PassedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PassedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3472,25 +3353,6 @@ func (m *RecoveryWindow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 785:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4161,25 +4023,6 @@ func (m *ShippedStretch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.After |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,22 +40,3 @@ func CursorsIn(cursors []*ShippingCursor, hashes keyspace.Range) (in []*Shipping
 	}
 	return in
 }
-
-// A Smear relates dates to timestamps that are far ahead of them, and can't fall. Timestamps then rise at half speed, so they still
-// tell the date, and it catches up with them. The value is when it does, in microseconds, and a whole second. Zero is none.
-type Smear uint64
-
-// Timestamp returns the one that stands for a date.
-func (s Smear) Timestamp(dateUs uint64) uint64 { return max(dateUs, dateUs/2+uint64(s)/2) }
-
-// Date is the inverse of Timestamp.
-func (s Smear) Date(timestampUs uint64) uint64 {
-	if timestampUs >= uint64(s) {
-		return timestampUs
-	}
-	return timestampUs - min(timestampUs, uint64(s)-timestampUs)
-}
-
-// Second returns the second of timestamps up to which a restore to a second of the date goes. Changes are kept by the former,
-// so while the smear lasts, every other second is rounded down to the one before.
-func (s Smear) Second(second int64) int64 { return max(second, (second+int64(s/1e6))/2) }

@@ -433,7 +433,6 @@ type ShipCommand struct {
 	Lines         []uint64               `protobuf:"fixed64,5,rep,packed,name=lines,proto3" json:"lines,omitempty"`                     // of all the table's cursors
 	WholeRound    uint64                 `protobuf:"varint,6,opt,name=whole_round,json=wholeRound,proto3" json:"whole_round,omitempty"` // of all those, if they are of the same one. The partition may then trim what its own have passed
 	Generation    uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                   // filled in by the leader. Under any other, nothing happens
-	SmearUs       uint64                 `protobuf:"varint,8,opt,name=smear_us,json=smearUs,proto3" json:"smear_us,omitempty"`          // the window's Smear
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,13 +516,6 @@ func (x *ShipCommand) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *ShipCommand) GetSmearUs() uint64 {
-	if x != nil {
-		return x.SmearUs
-	}
-	return 0
-}
-
 // ShippingState is a part of HistoryState. It lets a partition tell whether a cursor is of its own past, and whether it has all rows since.
 type ShippingState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +525,6 @@ type ShippingState struct {
 	WholeRound    uint64                 `protobuf:"varint,5,opt,name=whole_round,json=wholeRound,proto3" json:"whole_round,omitempty"`            // the latest that has let it trim, so a cursor of an earlier one may miss rows
 	EarlierErasUs uint64                 `protobuf:"varint,4,opt,name=earlier_eras_us,json=earlierErasUs,proto3" json:"earlier_eras_us,omitempty"` // no row of an earlier era is later
 	Misdatings    []*Misdating           `protobuf:"bytes,6,rep,name=misdatings,proto3" json:"misdatings,omitempty"`                               // that no manifest is known to have
-	SmearUs       uint64                 `protobuf:"varint,7,opt,name=smear_us,json=smearUs,proto3" json:"smear_us,omitempty"`                     // the window's Smear
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,13 +599,6 @@ func (x *ShippingState) GetMisdatings() []*Misdating {
 		return x.Misdatings
 	}
 	return nil
-}
-
-func (x *ShippingState) GetSmearUs() uint64 {
-	if x != nil {
-		return x.SmearUs
-	}
-	return 0
 }
 
 type ShipResponse struct {
@@ -1008,7 +992,7 @@ const file_shipping_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x122\n" +
 	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\x12\x16\n" +
-	"\x06behind\x18\x06 \x01(\bR\x06behind\"\xf8\x01\n" +
+	"\x06behind\x18\x06 \x01(\bR\x06behind\"\xdd\x01\n" +
 	"\vShipCommand\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
@@ -1019,8 +1003,7 @@ const file_shipping_proto_rawDesc = "" +
 	"wholeRound\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\x12\x19\n" +
-	"\bsmear_us\x18\b \x01(\x04R\asmearUs\"\xe6\x02\n" +
+	"generation\"\xcb\x02\n" +
 	"\rShippingState\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x04R\x06window\x125\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x1d\n" +
@@ -1031,8 +1014,7 @@ const file_shipping_proto_rawDesc = "" +
 	"\x0fearlier_eras_us\x18\x04 \x01(\x04R\rearlierErasUs\x126\n" +
 	"\n" +
 	"misdatings\x18\x06 \x03(\v2\x16.heatsink.v1.MisdatingR\n" +
-	"misdatings\x12\x19\n" +
-	"\bsmear_us\x18\a \x01(\x04R\asmearUs\x1aK\n" +
+	"misdatings\x1aK\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x19\n" +

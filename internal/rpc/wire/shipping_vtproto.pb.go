@@ -148,7 +148,6 @@ func (m *ShipCommand) CloneVT() *ShipCommand {
 	r.Window = m.Window
 	r.WholeRound = m.WholeRound
 	r.Generation = m.Generation
-	r.SmearUs = m.SmearUs
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*ShippingCursor, len(rhs))
 		for k, v := range rhs {
@@ -200,7 +199,6 @@ func (m *ShippingState) CloneVT() *ShippingState {
 	r.ShippedUs = m.ShippedUs
 	r.WholeRound = m.WholeRound
 	r.EarlierErasUs = m.EarlierErasUs
-	r.SmearUs = m.SmearUs
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*ShippingState_Mark, len(rhs))
 		for k, v := range rhs {
@@ -560,9 +558,6 @@ func (this *ShipCommand) EqualVT(that *ShipCommand) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
-	if this.SmearUs != that.SmearUs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -649,9 +644,6 @@ func (this *ShippingState) EqualVT(that *ShippingState) bool {
 				return false
 			}
 		}
-	}
-	if this.SmearUs != that.SmearUs {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1218,11 +1210,6 @@ func (m *ShipCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SmearUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmearUs))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -1351,11 +1338,6 @@ func (m *ShippingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SmearUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmearUs))
-		i--
-		dAtA[i] = 0x38
 	}
 	if len(m.Misdatings) > 0 {
 		for iNdEx := len(m.Misdatings) - 1; iNdEx >= 0; iNdEx-- {
@@ -1846,9 +1828,6 @@ func (m *ShipCommand) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
-	if m.SmearUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmearUs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1901,9 +1880,6 @@ func (m *ShippingState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.SmearUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmearUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2998,25 +2974,6 @@ func (m *ShipCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3311,25 +3268,6 @@ func (m *ShippingState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4954,25 +4892,6 @@ func (m *ShipCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5267,25 +5186,6 @@ func (m *ShippingState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmearUs", wireType)
-			}
-			m.SmearUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmearUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,7 +46,7 @@ func Fold(ctx context.Context, a *archive.Archive, t *wire.ShippedTable, second 
 	for _, row := range rows {
 		segment := manifest.Segments[slices.IndexFunc(manifest.Segments, func(s *wire.BackupSegment) bool { return s.Last >= row.Hash })]
 		switch {
-		case !shipped.Applies(row, segment, plan.Second):
+		case !shipped.Applies(row, segment, second):
 		case len(row.Item) == 0:
 			delete(items, string(row.Key))
 		default:
