@@ -197,6 +197,18 @@ func (r *Round) Backlogged() bool {
 	return false
 }
 
+// Timestamps returns the latest of a table's, and the earliest among its locks, if all its partitions have answered.
+func (r *Round) Timestamps(id uint64) (latestUs, lockedUs uint64, known bool) {
+	p, lockedUs := r.tables[id], uint64(math.MaxUint64)
+	if p == nil || p.left.Len() > 0 {
+		return 0, 0, false
+	}
+	for _, s := range p.shipments {
+		latestUs, lockedUs = max(latestUs, s.ClockUs), min(lockedUs, s.LockedUs)
+	}
+	return latestUs, lockedUs, true
+}
+
 // ReadClocks is for when the answers are in. It takes what Read takes.
 func (r *Round) ReadClocks(now *wire.NodeClocks, timed bool) {
 	r.clocks = Read(r.next, now, timed)

@@ -79,7 +79,8 @@ func namesAfter(pasts []*past, after string) (names []string) {
 // own returns this cluster's past. It needs the store only for a few seconds after an election.
 func (ps *Pasts) own(ctx context.Context) (*past, error) {
 	if latest := ps.shipper.manifest.Load(); latest != nil {
-		return ps.cache.ofOwn(ps.shipper.reviewed(latest)), nil
+		manifest, err := ps.shipper.reviewed(latest)
+		return ps.cache.ofOwn(manifest), err
 	}
 	var manifest *wire.ShippingManifest
 	var line uint64
@@ -91,7 +92,8 @@ func (ps *Pasts) own(ctx context.Context) (*past, error) {
 		manifest, err = shipped.In(ps.m.store.Archive).Latest(ctx, line)
 		err = storeFailure(err)
 	}
-	return pastOf(ps.shipper.reviewed(&latestManifest{manifest, time.Now(), false}), true), err
+	manifest, doubt := ps.shipper.reviewed(&latestManifest{manifest, time.Now(), false})
+	return pastOf(manifest, true), cmp.Or(err, doubt)
 }
 
 func (ps *Pasts) others(ctx context.Context, own *past) ([]*past, error) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/backup/archive"
@@ -50,6 +51,7 @@ type Shipper struct {
 	soundAt time.Time // when it was last known that nothing is behind but what the manifest shows
 	wanted  int       // tables whose recovery is on
 	urgent  map[uint64]bool
+	probes  map[*probe]bool
 }
 
 // latestManifest is the last that this term has read or written, and when.
@@ -69,13 +71,15 @@ func (s *Shipper) readClocks(elapsedMs uint64, at time.Time) *wire.NodeClocks {
 }
 
 // reviewed is for those who choose a second to restore. Clocks may have been put back since the manifest was written.
-func (s *Shipper) reviewed(m *latestManifest) *wire.ShippingManifest {
-	clocks := s.readClocks(m.GetElapsedMs(), m.at)
-	if clocks == nil {
-		us := 1000 * uint64(s.date())
-		clocks = &wire.NodeClocks{EarliestUs: us, LatestUs: us, ElapsedMs: m.GetElapsedMs() + uint64(time.Since(m.at).Milliseconds())}
+// Until the nodes have been heard, this process's own clock can raise that doubt, but not settle it.
+func (s *Shipper) reviewed(m *latestManifest) (*wire.ShippingManifest, error) {
+	clocks, us := s.readClocks(m.GetElapsedMs(), m.at), 1000*uint64(s.date())
+	own := &wire.NodeClocks{EarliestUs: us, LatestUs: us, ElapsedMs: m.GetElapsedMs() + uint64(time.Since(m.at).Milliseconds())}
+	reviewed := shipped.Read(m.ShippingManifest, cmp.Or(clocks, own), m.timed).Reviewed(m.ShippingManifest)
+	if clocks == nil && reviewed != m.ShippingManifest {
+		return nil, status.Error(codes.Unavailable, "clocks may have been put back, and control has yet to hear from most nodes")
 	}
-	return shipped.Read(m.ShippingManifest, clocks, m.timed).Reviewed(m.ShippingManifest)
+	return reviewed, nil
 }
 
 // Manifest returns the cluster's latest manifest, or nil if none is known yet. The caller must not change it.
@@ -88,7 +92,7 @@ func (s *Shipper) Manifest() *wire.ShippingManifest {
 
 // NewShipper takes the time between rounds, a clock in Unix milliseconds, and what returns the nodes' clocks, or nil.
 func NewShipper(m *Manager, every time.Duration, date func() int64, clocks func() *wire.NodeClocks) *Shipper {
-	s := &Shipper{m: m, every: every, date: date, clocks: clocks, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}}
+	s := &Shipper{m: m, every: every, date: date, clocks: clocks, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}, probes: map[*probe]bool{}}
 	if m.Pasts.shipper = s; m.store != nil {
 		s.store = shipped.In(m.store.Archive)
 	}
@@ -101,30 +105,6 @@ func NewShipper(m *Manager, every time.Duration, date func() int64, clocks func(
 
 // Wake brings a round forward for the tables that have yet to be restorable.
 func (s *Shipper) Wake() { wait.Wake(s.wake) }
-
-// catchUpLimit is how long a deletion waits for the store.
-const catchUpLimit = 5 * time.Second
-
-// CatchUp waits a moment for a table's changes so far to be restorable, if it has recovery. It is for one that is about to be deleted.
-func (s *Shipper) CatchUp(ctx context.Context, name string) {
-	tables := s.Manifest().GetTables()
-	at := slices.IndexFunc(tables, func(t *wire.ShippedTable) bool { return t.Table.Name == name && shipped.OpenWindow(t).GetBases() > 0 })
-	if at < 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
-	defer cancel()
-	id, second := tables[at].Table.Id, shipped.SecondOf(uint64(s.date())*1000)
-	wait.For(ctx, time.Duration(second*1000-s.date())*time.Millisecond)
-	for w := shipped.OpenWindow(tables[at]); w != nil && int64(w.ToUs/1e6) < second; w = shipped.OpenWindow(shipped.Find(s.Manifest(), id)) {
-		s.mu.Lock()
-		s.urgent[id] = true
-		s.mu.Unlock()
-		if s.Wake(); !wait.For(ctx, firstPause) {
-			return
-		}
-	}
-}
 
 // pause is what a round waits, for each pass so far, before it asks again. That is about a failover's time.
 func (s *Shipper) pause() time.Duration { return min(s.every/4, time.Second) }
@@ -248,7 +228,11 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 		r.Include(t.ID, planned)
 		partitions[t.ID] = t.Partitions
 	}
+	probes := s.openProbes()
 	trouble := s.cover(ctx, r, &wire.ShipRequest{Url: s.m.store.url, Line: line, Round: number, LastRound: last.Round}, partitions)
+	for _, p := range probes {
+		p.take(r)
+	}
 	clocks, timed := s.readClocks(last.ElapsedMs, s.checked), s.manifest.Load().timed
 	r.ReadClocks(clocks, timed)
 	next, err := r.Close(ctx, s.store, bases, shipped.BasesFor(uint64(s.every.Milliseconds())))

@@ -1,8 +1,10 @@
 package backups
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -29,7 +31,10 @@ type shippingAgent struct {
 	down  atomic.Bool
 	calls atomic.Int64
 
-	clocks agentClocks
+	exportsHang atomic.Bool
+
+	lockedUs atomic.Uint64 // zero for no lock
+	clocks   agentClocks
 }
 
 func (a *shippingAgent) Export(_ context.Context, r *wire.ExportRequest, _ ...grpc.CallOption) (*wire.BackupSegment, error) {
@@ -43,8 +48,9 @@ func (a *shippingAgent) Ship(ctx context.Context, r *wire.ShipRequest, _ ...grpc
 		return nil, ctx.Err()
 	}
 	now, hold, response := a.clocks.stamp(), a.store.NewHold(r), new(wire.ShipResponse)
+	lockedUs := cmp.Or(a.lockedUs.Load(), math.MaxUint64)
 	for _, order := range r.Orders {
-		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: now, Misdatings: a.clocks.take()}
+		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: min(now, lockedUs), ClockUs: now, LockedUs: lockedUs, Misdatings: a.clocks.take()}
 		if response.Shipments = append(response.Shipments, s); r.Line == 0 {
 			continue
 		}
@@ -62,6 +68,8 @@ type shippingCluster struct {
 	*cluster
 	bucket *shippedtest.Memory
 	agent  *shippingAgent
+
+	controlWrongBy time.Duration
 }
 
 func newShippingCluster(t *testing.T) shippingCluster {
@@ -80,7 +88,7 @@ func newShippingCluster(t *testing.T) shippingCluster {
 
 func (c shippingCluster) shipping(every time.Duration, f func(*Shipper)) {
 	c.term(func(m *Manager) {
-		s := NewShipper(m, every, func() int64 { return time.Now().UnixMilli() }, c.agent.clocks.read)
+		s := NewShipper(m, every, func() int64 { return time.Now().Add(c.controlWrongBy).UnixMilli() }, c.agent.clocks.read)
 		ctx, depose := context.WithCancel(c.Context())
 		var running sync.WaitGroup
 		running.Go(func() { s.Run(ctx) })

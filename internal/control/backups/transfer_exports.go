@@ -28,6 +28,13 @@ const segmentsInPart = 4
 
 // prepareExport returns what begins the export. Its time may be too recent to be restored, and the job then waits.
 func (ts *Transfers) prepareExport(ctx context.Context, call uint64, by string, t *wire.Transfer) (func(*controller.Controller, time.Duration) error, error) {
+	shipper, probed, foundUs := ts.m.Pasts.shipper, uint64(0), uint64(0)
+	if t.AtS == 0 { // within the call, so that the export lacks what its caller writes next
+		ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
+		defer cancel()
+		probed, foundUs = shipper.probeNow(ctx, t.Table)
+	}
+	latestMs := max(t.StartedMs, int64(shipper.clocks().GetLatestUs()/1000))
 	own, err := ts.m.Pasts.own(ctx)
 	return func(c *controller.Controller, now time.Duration) error {
 		table, err := c.DescribeTable(t.Table)
@@ -36,15 +43,25 @@ func (ts *Transfers) prepareExport(ctx context.Context, call uint64, by string, 
 			return err
 		case table.GetRecoveryDays() == 0:
 			return status.Errorf(codes.Unimplemented, "Point in time recovery is not enabled for table '%s'", t.Table)
-		case max(t.AtS, t.FromS) > t.StartedMs/1000+1: // a second is for the caller's clock
+		case max(t.AtS, t.FromS) > max(latestMs/1000+1, shipped.SecondOf(foundUs)): // a second is for the caller's clock
 			return status.Error(codes.OutOfRange, "the time of the export is in the future")
 		}
-		t.TableId = table.Id
+		if t.TableId = table.Id; probed == table.Id {
+			t.LeastS = leastSecond(t, foundUs)
+		}
 		if _, err := exportedSecond(shipped.Find(own.manifest, table.Id), t); err != nil {
 			return status.Error(codes.OutOfRange, err.Error())
 		}
 		return c.Backups.BeginExport(now, call, by, &wire.Backup{Id: t.Id, Table: &wire.Table{Name: t.Table, Id: table.Id}, Transfer: t})
 	}, err
+}
+
+// leastSecond takes what a probe has found.
+func leastSecond(t *wire.Transfer, foundUs uint64) int64 {
+	if foundUs == 0 {
+		return 0
+	}
+	return max(shipped.SecondOf(foundUs), t.FromS)
 }
 
 // exportedSecond returns the time of an export once that can be restored, and until then zero. The table is nil if nothing has been shipped.
@@ -62,7 +79,10 @@ func exportedSecond(table *wire.ShippedTable, t *wire.Transfer) (int64, error) {
 		}
 		return last
 	}
-	if n := len(windows); n > 0 {
+	if at == 0 && (t.FromS == 0 || len(windows) > 0 && t.FromS >= windows[len(windows)-1].From) {
+		return 0, nil
+	}
+	if n := len(windows); n > 0 && at != 0 {
 		if t.AtS == 0 && holding(at) < 0 {
 			at = max(at, windows[n-1].From)
 		}
@@ -139,8 +159,11 @@ func (ts *Transfers) writeExport(ctx context.Context, job *wire.BackupJob, t *wi
 
 // awaitBase returns the base of the export's first time, with the point of its last.
 func (ts *Transfers) awaitBase(ctx context.Context, job *wire.BackupJob) (*wire.Backup, error) {
-	t, store := job.Backup.Transfer, shipped.In(ts.m.store.Archive)
+	t, store := job.Backup.Transfer.CloneVT(), shipped.In(ts.m.store.Archive)
+	probe, stop := ts.m.Pasts.shipper.startProbe(t.TableId)
+	defer stop()
 	for {
+		t.LeastS = cmp.Or(t.LeastS, leastSecond(t, probe.foundUs.Load()))
 		var ending wire.ShippedTable_Ending // first, or the last round might come between the two
 		err := ts.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 			ending = c.Shipping.Ending(t.TableId)
@@ -157,6 +180,9 @@ func (ts *Transfers) awaitBase(ctx context.Context, job *wire.BackupJob) (*wire.
 			return nil, failure{"InvalidExportTimeException", err.Error()}
 		case at == 0 && ending != wire.ShippedTable_NOT_ENDED:
 			return nil, failure{"PointInTimeRecoveryUnavailableException", "the table was deleted, or its recovery was turned off, before the time of the export could be restored"}
+		case at == 0 && shipped.Misdated(table) != nil: // which may last for days, so the export must be able to give up
+			return nil, fmt.Errorf("the table's writes are dated ahead, up to %s, since nodes' clocks were fast, or are slow now",
+				time.UnixMicro(int64(shipped.Misdated(table).ToUs)).UTC().Format(time.RFC3339))
 		case at == 0:
 			if ts.m.note(job, nil); !wait.For(ctx, firstPause) {
 				return nil, ctx.Err()

@@ -140,23 +140,23 @@ func dropsUnshipped(h *wire.HistoryState, step *wire.TrimStep) bool {
 // A Cargo is a partition's answer to an order to ship, and a frozen copy of its rows for another goroutine to read.
 type Cargo struct {
 	*wire.Shipment
-	order   *wire.ShipOrder
-	clockUs uint64
-	view    store.View // nil if there is no row to ship
+	order *wire.ShipOrder
+	view  store.View // nil if there is no row to ship
 }
 
 // NewCargo takes the state as the order's command has just left it, and the earliest timestamp among the partition's locks.
 func NewCargo(st *wire.PartitionState, order *wire.ShipOrder, lockedUs uint64) *Cargo {
-	c := &Cargo{Shipment: &wire.Shipment{Last: min(order.Last, st.Desc.Last), Generation: st.Desc.Generation}, order: order, clockUs: st.TimestampUs}
+	c := &Cargo{Shipment: &wire.Shipment{Last: min(order.Last, st.Desc.Last), Generation: st.Desc.Generation}, order: order}
 	c.Broken, c.ClosedUs = !fits(st, order.Command), min(st.TimestampUs, lockedUs)
+	c.ClockUs, c.LockedUs = st.TimestampUs, lockedUs
 	hashes := keyspace.Range{First: order.First, Last: c.Last}
 	now := &wire.ShippingCursor{Line: order.Command.Line, Round: order.Command.Round}
 	if order.Command.Window == order.Command.Round {
-		c.Cursors = append(c.Cursors, now.At(hashes, c.clockUs))
+		c.Cursors = append(c.Cursors, now.At(hashes, c.ClockUs))
 	}
 	for _, at := range wire.CursorsIn(order.Command.Cursors, hashes) {
 		if at.ThroughUs >= st.History.GetLatestUs() {
-			at.ThroughUs = c.clockUs
+			at.ThroughUs = c.ClockUs
 		}
 		c.Cursors = wire.AppendCursor(c.Cursors, now.At(at.Range(), at.ThroughUs))
 	}
@@ -165,7 +165,7 @@ func NewCargo(st *wire.PartitionState, order *wire.ShipOrder, lockedUs uint64) *
 
 // HasRows reports whether Freeze must follow.
 func (c *Cargo) HasRows() bool {
-	return !c.Broken && slices.ContainsFunc(c.Cursors, func(at *wire.ShippingCursor) bool { return at.ThroughUs < c.clockUs })
+	return !c.Broken && slices.ContainsFunc(c.Cursors, func(at *wire.ShippingCursor) bool { return at.ThroughUs < c.ClockUs })
 }
 
 // Freeze takes the state as it is once the engine has the order's command. It reports false if rows may have gone meanwhile.
@@ -193,13 +193,13 @@ func (c *Cargo) Read(batchBytes int, take func(rows []*wire.HistoryRow, bytes in
 		done := func(first, last, throughUs uint64) {
 			c.Cursors = wire.AppendCursor(c.Cursors, at.At(keyspace.Range{First: first, Last: last}, throughUs))
 		}
-		home, throughUs, ended := b.readHomes(c.view, c.order.Table, at, c.clockUs)
+		home, throughUs, ended := b.readHomes(c.view, c.order.Table, at, c.ClockUs)
 		if ended {
-			done(at.First, at.Last, c.clockUs)
+			done(at.First, at.Last, c.ClockUs)
 			continue
 		}
 		if c.CutShort = true; home > at.First {
-			done(at.First, home-1, c.clockUs)
+			done(at.First, home-1, c.ClockUs)
 		}
 		if done(home, home, throughUs); home < at.Last {
 			done(home+1, at.Last, at.ThroughUs)

@@ -160,15 +160,20 @@ func dropEmpty(value any) {
 func exportDescription(t *wire.Transfer) object {
 	d := transferDescription(t)
 	d["ExportArn"], d["ExportStatus"], d["ExportFormat"], d["ExportType"] = t.ARN(), t.Status.String(), t.Format.String(), "FULL_EXPORT"
+	var at any
+	if t.EarliestSecond() != 0 {
+		at = t.EarliestSecond()
+	}
 	if t.FromS == 0 {
-		d["ExportTime"] = t.EarliestSecond()
+		d["ExportTime"] = at
 	} else {
 		d["ExportType"] = "INCREMENTAL_EXPORT"
-		d["IncrementalExportSpecification"] = object{"ExportFromTime": t.FromS, "ExportToTime": t.EarliestSecond(), "ExportViewType": t.View()}
+		d["IncrementalExportSpecification"] = object{"ExportFromTime": t.FromS, "ExportToTime": at, "ExportViewType": t.View()}
 	}
 	if t.Status == wire.Transfer_COMPLETED {
 		d["ExportManifest"], d["ItemCount"], d["BilledSizeBytes"] = t.ExportKey(itemfile.SummaryName), t.Items, t.Bytes
 	}
+	dropEmpty(d)
 	return d
 }
 

@@ -655,8 +655,10 @@ type Shipment struct {
 	CutShort      bool                   `protobuf:"varint,6,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"` // it has filed rows that are not shipped
 	Cursors       []*ShippingCursor      `protobuf:"bytes,7,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	Sections      []*ShippedSection      `protobuf:"bytes,8,rep,name=sections,proto3" json:"sections,omitempty"`
-	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`             // only if they were asked for, or one is of a later round
-	Misdatings    []*Misdating           `protobuf:"bytes,781,rep,name=misdatings,proto3" json:"misdatings,omitempty"` // that the partition has seen since its cursors' rounds
+	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`                         // only if they were asked for, or one is of a later round
+	ClockUs       uint64                 `protobuf:"varint,10,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`    // its latest timestamp
+	LockedUs      uint64                 `protobuf:"varint,11,opt,name=locked_us,json=lockedUs,proto3" json:"locked_us,omitempty"` // the earliest among its locks, or the largest number
+	Misdatings    []*Misdating           `protobuf:"bytes,781,rep,name=misdatings,proto3" json:"misdatings,omitempty"`             // that the partition has seen since its cursors' rounds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +754,20 @@ func (x *Shipment) GetMarks() []*ShippingState_Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *Shipment) GetClockUs() uint64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *Shipment) GetLockedUs() uint64 {
+	if x != nil {
+		return x.LockedUs
+	}
+	return 0
 }
 
 func (x *Shipment) GetMisdatings() []*Misdating {
@@ -1020,7 +1036,7 @@ const file_shipping_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x04R\aclockUs\"C\n" +
 	"\fShipResponse\x123\n" +
-	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\x8a\x03\n" +
+	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\xc2\x03\n" +
 	"\bShipment\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x16\n" +
@@ -1032,7 +1048,10 @@ const file_shipping_proto_rawDesc = "" +
 	"\tcut_short\x18\x06 \x01(\bR\bcutShort\x125\n" +
 	"\acursors\x18\a \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x127\n" +
 	"\bsections\x18\b \x03(\v2\x1b.heatsink.v1.ShippedSectionR\bsections\x125\n" +
-	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x127\n" +
+	"\x05marks\x18\t \x03(\v2\x1f.heatsink.v1.ShippingState.MarkR\x05marks\x12\x19\n" +
+	"\bclock_us\x18\n" +
+	" \x01(\x04R\aclockUs\x12\x1b\n" +
+	"\tlocked_us\x18\v \x01(\x04R\blockedUs\x127\n" +
 	"\n" +
 	"misdatings\x18\x8d\x06 \x03(\v2\x16.heatsink.v1.MisdatingR\n" +
 	"misdatings\"h\n" +

@@ -258,6 +258,8 @@ func (m *Shipment) CloneVT() *Shipment {
 	r.Generation = m.Generation
 	r.ClosedUs = m.ClosedUs
 	r.CutShort = m.CutShort
+	r.ClockUs = m.ClockUs
+	r.LockedUs = m.LockedUs
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*ShippingCursor, len(rhs))
 		for k, v := range rhs {
@@ -762,6 +764,12 @@ func (this *Shipment) EqualVT(that *Shipment) bool {
 				return false
 			}
 		}
+	}
+	if this.ClockUs != that.ClockUs {
+		return false
+	}
+	if this.LockedUs != that.LockedUs {
+		return false
 	}
 	if len(this.Misdatings) != len(that.Misdatings) {
 		return false
@@ -1475,6 +1483,16 @@ func (m *Shipment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
+	if m.LockedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockedUs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Marks) > 0 {
 		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Marks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1943,6 +1961,12 @@ func (m *Shipment) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
+	}
+	if m.LockedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockedUs))
 	}
 	if len(m.Misdatings) > 0 {
 		for _, e := range m.Misdatings {
@@ -3626,6 +3650,44 @@ func (m *Shipment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedUs", wireType)
+			}
+			m.LockedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 781:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Misdatings", wireType)
@@ -5548,6 +5610,44 @@ func (m *Shipment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedUs", wireType)
+			}
+			m.LockedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 781:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Misdatings", wireType)

@@ -47,8 +47,8 @@ func (t *Transfer) View() string {
 	return "NEW_IMAGE"
 }
 
-// EarliestSecond returns an export's time. If none was asked for, it is the first whole second after the call, unless that can't be restored.
-func (t *Transfer) EarliestSecond() int64 { return cmp.Or(t.AtS, t.StartedMs/1000+1) }
+// EarliestSecond returns an export's time. If none was asked for, it is a later one if this can't be restored, and zero if it isn't known yet.
+func (t *Transfer) EarliestSecond() int64 { return cmp.Or(t.AtS, t.LeastS) }
 
 // InvalidItems is the code of an import that has failed only by leaving some items out.
 const InvalidItems = "ItemValidationError"

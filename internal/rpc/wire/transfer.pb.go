@@ -232,7 +232,7 @@ type Transfer struct {
 	ClientToken string          `protobuf:"bytes,7,opt,name=client_token,json=clientToken,proto3" json:"client_token,omitempty"`
 	Request     []byte          `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"` // as it was decoded, in JSON. It is shown again, and tells a repeated token from a reused one
 	// Of an export:
-	AtS       int64 `protobuf:"varint,9,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"`        // zero for the first restorable second after the call, until that is known
+	AtS       int64 `protobuf:"varint,9,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"`        // zero for the first restorable second from least_s on, until that is known
 	FromS     int64 `protobuf:"varint,10,opt,name=from_s,json=fromS,proto3" json:"from_s,omitempty"` // if it is incremental
 	OldImages bool  `protobuf:"varint,11,opt,name=old_images,json=oldImages,proto3" json:"old_images,omitempty"`
 	// Of an import:
@@ -249,7 +249,8 @@ type Transfer struct {
 	Bytes         int64           `protobuf:"varint,26,opt,name=bytes,proto3" json:"bytes,omitempty"`   // of those
 	Errors        int64           `protobuf:"varint,27,opt,name=errors,proto3" json:"errors,omitempty"` // the items that an import has left out
 	FailureCode   string          `protobuf:"bytes,28,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
-	Failure       string          `protobuf:"bytes,29,opt,name=failure,proto3" json:"failure,omitempty"` // while it is in progress: what holds it up
+	LeastS        int64           `protobuf:"varint,30,opt,name=least_s,json=leastS,proto3" json:"least_s,omitempty"` // of an export without a time: the first second with every write that was acknowledged before the call, if the table told it in time
+	Failure       string          `protobuf:"bytes,29,opt,name=failure,proto3" json:"failure,omitempty"`              // while it is in progress: what holds it up
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +444,13 @@ func (x *Transfer) GetFailureCode() string {
 		return x.FailureCode
 	}
 	return ""
+}
+
+func (x *Transfer) GetLeastS() int64 {
+	if x != nil {
+		return x.LeastS
+	}
+	return 0
 }
 
 func (x *Transfer) GetFailure() string {
@@ -890,7 +898,7 @@ var File_transfer_proto protoreflect.FileDescriptor
 
 const file_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x0etransfer.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x0eshipping.proto\"\xbf\a\n" +
+	"\x0etransfer.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x0eshipping.proto\"\xd8\a\n" +
 	"\bTransfer\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Transfer.KindR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1b\n" +
@@ -918,7 +926,8 @@ const file_transfer_proto_rawDesc = "" +
 	"\x05items\x18\x19 \x01(\x03R\x05items\x12\x14\n" +
 	"\x05bytes\x18\x1a \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06errors\x18\x1b \x01(\x03R\x06errors\x12!\n" +
-	"\ffailure_code\x18\x1c \x01(\tR\vfailureCode\x12\x18\n" +
+	"\ffailure_code\x18\x1c \x01(\tR\vfailureCode\x12\x17\n" +
+	"\aleast_s\x18\x1e \x01(\x03R\x06leastS\x12\x18\n" +
 	"\afailure\x18\x1d \x01(\tR\afailure\"\x1e\n" +
 	"\x04Kind\x12\n" +
 	"\n" +

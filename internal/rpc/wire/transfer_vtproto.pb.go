@@ -46,6 +46,7 @@ func (m *Transfer) CloneVT() *Transfer {
 	r.Bytes = m.Bytes
 	r.Errors = m.Errors
 	r.FailureCode = m.FailureCode
+	r.LeastS = m.LeastS
 	r.Failure = m.Failure
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -303,6 +304,9 @@ func (this *Transfer) EqualVT(that *Transfer) bool {
 		return false
 	}
 	if this.Failure != that.Failure {
+		return false
+	}
+	if this.LeastS != that.LeastS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -569,6 +573,13 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeastS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastS))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Failure) > 0 {
 		i -= len(m.Failure)
@@ -1231,6 +1242,9 @@ func (m *Transfer) SizeVT() (n int) {
 	l = len(m.Failure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LeastS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2024,6 +2038,25 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Failure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastS", wireType)
+			}
+			m.LeastS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,108 @@
+package backups
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"heatsink/internal/backup/shipped"
+	"heatsink/internal/backup/shipped/shippedtest"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
+)
+
+func (a *shippingAgent) WriteFiles(ctx context.Context, _ *wire.WriteFilesRequest, _ ...grpc.CallOption) (*wire.TransferPart, error) {
+	for a.exportsHang.Load() && wait.For(ctx, time.Minute) {
+	}
+	return new(wire.TransferPart), ctx.Err()
+}
+
+// startExport takes its time, or zero.
+func (c shippingCluster) startExport(s *Shipper, at int64) *wire.Transfer {
+	c.Helper()
+	s.m.Transfers.Use(Places{"out": {Bucket: new(shippedtest.Memory)}}, s.date)
+	t, err := s.m.Transfers.Start(c.Context(), c.origin(), &wire.TransferRequest{Transfer: &wire.Transfer{Table: "players", Bucket: "out", AtS: at}})
+	c.check(err)
+	return t
+}
+
+func (c shippingCluster) exportAfter(s *Shipper, t *wire.Transfer, d time.Duration) *wire.Transfer {
+	c.Helper()
+	time.Sleep(d)
+	t, err := s.m.Transfers.Describe(c.Context(), t.FullName())
+	c.check(err)
+	return t
+}
+
+// writeAhead returns the commit time of a write that clocks dated so far ahead, for just that moment.
+func (c shippingCluster) writeAhead(lead time.Duration) uint64 {
+	c.agent.clocks.set(lead, 0)
+	defer c.agent.clocks.set(0, 0)
+	return c.agent.clocks.stamp()
+}
+
+func TestNoClockKeepsAnAcknowledgedWriteFromAnExportOrADeletedTablesHistory(t *testing.T) {
+	for name, wrong := range map[string]struct{ control, write time.Duration }{
+		"all are right": {}, "control's is slow": {control: -10 * time.Second}, "control's is fast": {control: minute}, "a write is dated ahead": {write: 2500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newShippingCluster(t)
+				c.controlWrongBy = wrong.control
+				c.shipping(time.Minute, func(s *Shipper) {
+					time.Sleep(5*minute + 30200*time.Millisecond)
+					want := shipped.SecondOf(c.writeAhead(wrong.write))
+					timed, begun := c.startExport(s, time.Now().Unix()), c.startExport(s, 0)
+					if ended := c.exportAfter(s, begun, 3*minute); ended.Status != wire.Transfer_COMPLETED || ended.AtS != want || begun.EarliestSecond() != want {
+						t.Errorf("the write is of second %d. The export began as %v, and is now %v", want, begun, ended)
+					}
+					if ended := c.exportAfter(s, timed, 0); ended.Status != wire.Transfer_COMPLETED {
+						t.Errorf("an export of the present second is %v", ended)
+					}
+					want = shipped.SecondOf(c.writeAhead(wrong.write))
+					if s.CatchUp(t.Context(), "players"); !shipped.Windows(s.Manifest().Tables[0])[0].Contains(want) {
+						t.Errorf("the last write is of second %d, and the history has %v", want, shipped.Windows(s.Manifest().Tables[0]))
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestAnExportHasATransactionThatStillHeldItsLocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5*minute + time.Second)
+			c.agent.lockedUs.Store(c.agent.clocks.stamp())
+			begun := c.startExport(s, 0)
+			time.Sleep(10 * time.Second)
+			commit := shipped.SecondOf(c.writeAhead(2 * time.Second))
+			c.agent.lockedUs.Store(0)
+			if ended := c.exportAfter(s, begun, 3*minute); ended.Status != wire.Transfer_COMPLETED || ended.AtS < commit || begun.EarliestSecond() != 0 {
+				t.Errorf("it committed in second %d. The export began as %v, and is now %v", commit, begun, ended)
+			}
+		})
+	})
+}
+
+func TestAnExportWaitsOutAShortLeadAndFailsInALongOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5 * minute)
+			commit := shipped.SecondOf(c.writeAhead(5 * minute))
+			if ended := c.exportAfter(s, c.startExport(s, 0), 8*minute); ended.Status != wire.Transfer_COMPLETED || ended.AtS < commit {
+				t.Errorf("the write is of second %d, and the export is %v", commit, ended)
+			}
+			c.writeAhead(24 * time.Hour)
+			if ended := c.exportAfter(s, c.startExport(s, 0), 12*minute); ended.Status != wire.Transfer_FAILED || !strings.Contains(ended.Failure, "dated ahead") {
+				t.Errorf("the export is %v", ended)
+			}
+		})
+	})
+}
