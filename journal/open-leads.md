@@ -52,7 +52,6 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
 - An election restarts the bases that are being made. A stuck export holds up all pruning. Nothing notices a lost file before a restore, or prunes a dead cluster's.
 - `restore-all` exits 0 when it leaves out a table that was deleted after the time, if its history had ended before, as when the store was down. It names the table.
-- [A smear](bugs/d781-clocks-that-were-ahead-hide-writes.md#restorable-again) has not met faults, splits, streams' readers or the simulation. A cluster whose clocks were ahead from its first start gets none.
 - The bound of 110% was not tried at 40,000, idle tables were measured at 3,000, and an import into an on-demand table is no longer split beforehand. The Kubernetes files and the Dockerfile have changed, and were not run. There is no gzip, CORS or PROXY protocol.
 
 ## Usage

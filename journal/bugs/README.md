@@ -431,6 +431,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D780](d780-a-retry-succeeds-after-a-restore.md) | after a restore, the retry of a cancelled transaction or a needless write took effect | fixed |
 | [D781](d781-clocks-that-were-ahead-hide-writes.md) | after clocks had been ahead, restores lacked every later write | fixed |
 | [D782](d782-a-csv-import-drops-carriage-returns.md) | an import from CSV dropped carriage returns from strings | fixed |
+| [D860](d860-an-export-goes-by-controls-clock.md) | an export without a time lacked acknowledged writes if a clock was wrong | fixed |
+| [D880](d880-no-restorable-time-until-a-lead-has-passed.md) | after clocks were ahead, a table has no new restorable time until the lead has passed | open |
 
 **Tools**
 

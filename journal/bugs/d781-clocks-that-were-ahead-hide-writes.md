@@ -15,7 +15,7 @@ Clocks that are slow now look the same to a partition, and machines that boot in
 | End the window | The history is whole. And it would be ended again each round, with a new base each time. |
 | A smaller tolerance | Machines whose clocks stay two minutes apart would have no recovery at all, and not one that is two minutes off. |
 | Let commit times fall | An item's later write would be restored without the rest of a transaction that came before it. |
-| Map each second to a timestamp, with the cluster's lead | It would keep those seconds restorable. But every node would have to date by that lead, and all tables would have to share it. It came [later](#restorable-again). |
+| Map each second to a timestamp, with the cluster's lead | It would keep those seconds restorable. But every node would have to date by that lead, and all tables would have to share it. It was [tried later](#restorable-again). |
 
 That left a lead of under 15 minutes, and a window that ended while clocks were ahead. Reading for the second fix found four more:
 
@@ -45,6 +45,8 @@ The bound of 4 s is the 3 s and the second between two looks. While control is a
 
 ## Restorable again
 
+**This part was built, and taken out again.** It is `experiments/backups/smear.patch`, and the wait is [D880](d880-no-restorable-time-until-a-lead-has-passed.md).
+
 Refusing is right, but after a lead of 100 days a table had no new restorable time for 100 days, and `restore-all --at latest` went back to before the jump. So if the lead is over an hour, control ends every window, and gives the next ones a *smear*: a timestamp is then halfway between the date and a fixed later one, at which the two meet. It starts above all timestamps, and still tells the date. A restore to a second goes to the second of timestamps that stands for it, which is the same in every table. So transactions stay whole, whatever the clocks do.
 
 | option | why not |
@@ -58,4 +60,6 @@ These were reasoned, and only the smear was built. It costs every table a base a
 
 Slow clocks must not begin one, or new writes would be given seconds that have passed. So the clocks must be within 10 s of the agreed date, which no jump moves, and that must not have fallen. A cluster whose clocks were ahead when it first agreed on a date therefore gets no smear, and waits.
 
-**Tests.** `control/backups/shipping_clocks_test.go` writes once a second through stories of wrong clocks, and judges every second that is offered. `TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt` has the partition's part. The script now has a lead of 12 s and a window that ends. Both gave wrong restores before the second fix. It also restores and exports under a smear. The simulation has the partitions' part, but gives control no clocks, so it never smears.
+A review took it out, since it gave wrong answers while every clock was right, where there had been refusals. A restore to every other second lacked a second of writes. And after a lead of a day, a table that was made later had a stream record dated 86,396 s ahead, against 0 s without the smear. Both could be mended, by turning timestamps into dates as rows are shipped and read. But a stream's records from before and after a smear would need different rules, and none of it had met faults, splits or the simulation.
+
+**Tests.** `control/backups/shipping_clocks_test.go` writes once a second through stories of wrong clocks, and judges every second that is offered. `TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt` has the partition's part. The script now has a lead of 12 s and a window that ends. Both gave wrong restores before the second fix. The simulation has the partitions' part, but gives control no clocks.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/control/controller"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -232,6 +233,22 @@ func TestClocksThatAreSlowOrApartLeaveRecoveryWhole(t *testing.T) {
 			s.pass(2*minute, 0, 0)
 			s.want(true, s.first+60, before, after)
 			s.want(false, before+60) // a quiet partition's later writes may be dated before it
+		})
+	})
+}
+
+func TestSecondsAreRestorableSoonAfterALargeLead(t *testing.T) {
+	if knownbug.Fails(t, "D880", "should be restorable: true") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := &clockStory{shippingCluster: newShippingCluster(t), first: time.Now().Unix()}
+		s.elect(func() {
+			s.pass(5*minute, 0, 0)
+			s.pass(2*minute, 100*24*time.Hour, 0)
+			soon := s.pass(2*minute, 0, 0)
+			s.pass(3*minute, 0, 0)
+			s.want(true, soon)
 		})
 	})
 }
