@@ -29,4 +29,4 @@ and applications write 0 or -1 to say "never". In such a table a changed or miss
 
 **Fix.** Such items are compared like any other.
 
-**Tests.** `TestACopyThatGoesOnOverwritesNothingThatWasWrittenMeanwhile` and `TestItemsWhoseDatesAreTooOldToExpireAreVerified`. Both failed before.
+**Tests.** `TestATableRefusesTheApplicationsWritesUntilItsCopyHasEnded` and `TestItemsWhoseDatesAreTooOldToExpireAreVerified`. Both failed before.
