@@ -45,6 +45,14 @@ After a kill, replaying from the checkpoint would put items back in the same way
 - **An empty page proves nothing.** Waiting for quiet can't show that a copy has caught up, and marker items can't be aimed at every shard. Only a closed shard ends. So the cutover disables the streams, and reads them to their ends. It first waits for 2 s without writers' records, and opens nothing if one comes after that. If a stream was already disabled, nothing says what was written since, so every item is compared.
 - **A shard with one child** is a rotation there, and a salvage here. After a salvage the standby may have the only copy of acknowledged writes. So it stops, and the operator decides.
 
+## Closing the source
+
+Two seconds of quiet don't show that every writer has stopped, and a write that follows the stream's end would be acknowledged and lost. So a source that is Heatsink is first closed, by a tag that gives it a fence which no write bears. The checkpoint records the tag's random value once it is in force while the stream is still enabled. A cutover that is killed can then go on without comparing, unless someone has removed the tag.
+
+## Catching up
+
+A ready table has its source's budgets. If the source runs near its own, or has used DynamoDB's bursts, a backlog would never shrink. So a page that takes over half a second to write raises the budget, until the stream has been caught up with and the settings are next carried over. Raising it for as long as a table is followed would have left `promote` to lower it, which has no source to ask.
+
 ## Retries across the cutover
 
 Records have no request IDs. A restored table without IDs refuses writes for 25 minutes, which a cutover can't. Instead control dates the opening, and leaders refuse what was signed before it, and reject UUIDv7s from before it. An SDK's retry is signed anew under a random ID. Refusing every second attempt for ten minutes would stop those, but also every honest retry of a throttled write, just as a cold table takes its load. So the steps end the calls instead: stop the writers, or wait out their deadline. Until then the closed table refuses their retries.
@@ -71,6 +79,7 @@ The last row was first 39 s and 7.3 s. Each table held one of the four turns to 
 
 - Nothing has met DynamoDB, or a real distance. A shard is read a page at a time, so at 70 ms it can follow about 7,000 records of 1 KB a second with both images.
 - Each idle shard is polled twice a second, and each table's settings are read once a minute. That suits hundreds of tables, and not 30,000.
-- A cutover can't see a writer that is silent for 2 s and then writes again. A Heatsink source could be closed with the same fence.
+- A cutover from DynamoDB can't see a writer that is silent for 2 s and then writes again. Only its access policy can stop that one.
+- Nothing notices that the standby itself has been salvaged.
 - Lower budgets, a new billing mode, and indexes or tags that the source drops are not followed.
 - A salvage's shards were tested only as a listing, and not on real processes.

@@ -189,7 +189,7 @@ func TestATableRefusesTheApplicationsWritesUntilItsCopyHasEnded(t *testing.T) {
 	from.createTable("scores", 2)
 	want := from.fill("scores", padded(600))
 	to.killImport(from, "scores")
-	to.fails("ServiceUnavailable")(nil, to.pay("scores", "too early"))
+	to.fails("ServiceUnavailable")(nil, to.pay("scores", "too early", once))
 	to.wantImport(from, true, "verified 600 items")
 	sameItems(t, to.scan("scores"), want)
 	check(t, to.pay("scores", "in time"))

@@ -176,11 +176,13 @@ func (s site) churn(table string, items []attributes) func(int64) error {
 	}
 }
 
-// pay adds 1 to a count, in one attempt.
-func (s site) pay(table, id string) error {
+func once(o *dynamodb.Options) { o.RetryMaxAttempts = 1 }
+
+// pay adds 1 to a count.
+func (s site) pay(table, id string, options ...func(*dynamodb.Options)) error {
 	_, err := s.db.UpdateItem(s.ctx, &dynamodb.UpdateItemInput{
 		TableName: &table, Key: key("payer", 0), UpdateExpression: new("ADD n :one"), ExpressionAttributeValues: attributes{":one": number(1)},
-	}, withID(id), func(o *dynamodb.Options) { o.RetryMaxAttempts = 1 })
+	}, append(options, withID(id))...)
 	return err
 }
 
@@ -196,7 +198,7 @@ func TestTablesInUseAreMovedThroughKillsAndEndEqual(t *testing.T) {
 	from.fill("scores", items)
 	stop := from.keepDoing(from.churn("scores", items), func(int64) error { return from.trade(from.ctx) })
 
-	first := to.follow(from, from.address(), "--copy-budget", "1", "--from-reads", "512")
+	first := to.follow(from, from.address(), "--from-reads", "1") // at which it is never ready
 	to.await("some items have been copied", func() bool {
 		out, err := to.db.Scan(to.ctx, &dynamodb.ScanInput{TableName: new("scores"), Select: types.SelectCount})
 		return err == nil && out.Count > 100
@@ -205,17 +207,19 @@ func TestTablesInUseAreMovedThroughKillsAndEndEqual(t *testing.T) {
 	endWatch := to.watchCounts("scores")
 	to.follow(from, from.address(), "--cutover").ends(false, "isn't ready")
 	to.follow(from, from.address()).says("scores: ready, and verified: 0 items differed", "3 of 3 tables are ready").kill()
-	to.fails("ServiceUnavailable")(nil, to.pay("scores", "too early"))
+	to.fails("ServiceUnavailable")(nil, to.pay("scores", "too early", once))
 	to.follow(from, from.address(), "--cutover", "--checkpoint", "elsewhere").ends(false, "has no checkpoint")
 	last := to.follow(from, from.address(), "--verify").says("scores: ready, and verified: 0 items differed")
 
-	cutover := to.follow(from, from.address(), "--cutover").says("still being written to")
-	last.ends(false, "taken the table over")
 	stop()
-	cutover.ends(true, "All 3 tables have caught up")
+	to.follow(from, from.address(), "--cutover").ends(true, "All 3 tables have caught up")
+	last.ends(false, "taken the table over")
 	endWatch()
+	from.fails("ServiceUnavailable")(nil, from.pay("scores", "overlooked", once))
 	for _, table := range tables {
 		sameItems(t, to.scan(table), from.scan(table))
+		_, err := from.db.UntagResource(from.ctx, &dynamodb.UntagResourceInput{ResourceArn: from.describe(table).TableArn, TagKeys: []string{"heatsink:closed"}})
+		check(t, err)
 		if got, want := to.settings(table), from.settings(table); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s has other settings than it had: %#v, not %#v", table, got, want)
 		}
@@ -352,22 +356,24 @@ func TestAStandbyTakesOverFromALostCluster(t *testing.T) {
 			serve(w)
 			return
 		}
-		serve(httptest.NewRecorder())
-		lost.Store(new(func() int { answer := httptest.NewRecorder(); serve(answer); return answer.Code }))
+		again := func() int { answer := httptest.NewRecorder(); serve(answer); return answer.Code }
+		for again() != http.StatusOK && wait.For(to.ctx, 100*time.Millisecond) {
+		}
+		lost.Store(&again)
 		w.WriteHeader(http.StatusBadGateway)
 	}))
 	defer name.Close()
 	game := from.as(id, secret)
 	game.db = dynamodb.New(game.db.Options(), func(o *dynamodb.Options) { o.BaseEndpoint = &name.URL })
 	target.Store(&from)
-	sent := time.Now()
-	if game.pay("scores", "an ID without a date") == nil {
+	if game.pay("scores", "an ID without a date", once) == nil {
 		t.Fatal("its answer was to be lost")
 	}
+	sent := time.Now()
 	to.awaitEqual("scores", func() map[string]attributes { return from.scan("scores") })
 	from.Kill()
 	target.Store(&to)
-	to.fails("ServiceUnavailable")(nil, game.pay("scores", "an ID without a date"))
+	to.fails("ServiceUnavailable")(nil, game.pay("scores", "an ID without a date", once))
 
 	standby.kill()
 	if out, err := to.tryCommand("promote"); err == nil || !strings.Contains(out, "--accept-loss") {
@@ -423,6 +429,50 @@ func TestAStreamThatEndsIsAnErrorUntilTheItemsHaveBeenCompared(t *testing.T) {
 	sameItems(t, to.scan("doomed"), want)
 }
 
+// Its source is closed, so nothing has been missed. But the backlog would take ten minutes at the source's budget.
+func TestACutoverThatIsKilledGoesOnWithoutComparing(t *testing.T) {
+	t.Parallel()
+	from, to := twoSites(t)
+	from.createTable("scores", 2)
+	from.setStream("scores", types.StreamViewTypeNewImage)
+	setBudget := func(writes int) {
+		check(t, from.call("UpdateTable", fmt.Sprintf(`{'TableName':'scores','ProvisionedThroughput':{'ReadCapacityUnits':1000,'WriteCapacityUnits':%d}}`, writes), nil))
+		from.awaitActive("scores")
+	}
+	setBudget(1)
+	to.follow(from, from.address()).says(": ready").kill()
+	setBudget(budget)
+	want := from.fill("scores", scores(600))
+	setBudget(1)
+
+	proxy, disabled := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: from.address()}), make(chan struct{})
+	door := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.Header.Get("X-Amz-Target"), ".UpdateTable") {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		proxy.ServeHTTP(httptest.NewRecorder(), r)
+		select {
+		case disabled <- struct{}{}:
+		case <-r.Context().Done():
+		}
+		<-r.Context().Done()
+	}))
+	defer door.Close()
+	first := to.follow(from, door.URL, "--cutover")
+	select {
+	case <-disabled:
+	case <-first.ended:
+		t.Fatal("it has ended")
+	}
+	first.kill()
+	second := to.follow(from, from.address(), "--cutover")
+	second.ends(true, "caught up")
+	if sameItems(t, to.scan("scores"), want); strings.Contains(second.said(), "compared") || *to.describe("scores").ProvisionedThroughput.WriteCapacityUnits != 1 {
+		t.Errorf("it has compared the items, or left the budget at %+v", to.describe("scores").ProvisionedThroughput)
+	}
+}
+
 func TestAStreamIsFollowedByDynamoDBsRules(t *testing.T) {
 	t.Parallel()
 	from, to := startStandIn(t), start(t, cluster.Config{})
@@ -452,7 +502,10 @@ func TestAStreamIsFollowedByDynamoDBsRules(t *testing.T) {
 	}
 	stop()
 	burst()
-	follow("--cutover").ends(true, "caught up")
+	from.locked(func() { from.busy = true })
+	cutover := follow("--cutover").says("still being written to")
+	from.locked(func() { from.busy = false })
+	cutover.ends(true, "caught up")
 	endWatch()
 	sameItems(t, to.scan("scores"), from.snapshot())
 }

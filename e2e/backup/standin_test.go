@@ -27,6 +27,7 @@ type standIn struct {
 	sequence  int
 	calls     int
 	disabled  bool
+	busy      bool // it is written to whenever it is read, so that no pause of the test makes it seem idle
 }
 
 type standInShard struct {
@@ -228,6 +229,10 @@ func (s *standIn) getRecords(iterator string) any {
 		return object{"Records": []object{}}
 	}
 	end := min(at.next+s.calls%3*20, len(at.shard.records)) // every third page is empty, wherever it is
+	for i := 0; s.busy && i < 30; i++ {
+		s.write(fmt.Sprint("player", i), false)
+		end = len(at.shard.records)
+	}
 	return object{"Records": append([]object{}, at.shard.records[at.next:end]...), "NextShardIterator": s.issue(standInIterator{at.shard, end})}
 }
 

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/cli/client"
+	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
@@ -101,11 +103,12 @@ func (f *Follow) drain(ctx context.Context, names []string, tables []*follower) 
 	}
 	var quiet time.Time
 	all.Go(func() error {
-		if err := eachTable(names, changesAtOnce, func(i int) error { return tables[i].equip(draining) }); err != nil {
+		if err := eachTable(names, changesAtOnce, func(i int) error { return tables[i].catchUp(draining, 0) }); err != nil {
 			return err
 		}
-		for _, t := range tables {
-			t.noteRejected(nil)
+		f.awaitQuiet(draining, tables)
+		if err := eachTable(names, changesAtOnce, func(i int) error { return tables[i].closeSource(draining) }); err != nil {
+			return err
 		}
 		if quiet = f.awaitQuiet(draining, tables); draining.Err() != nil {
 			return draining.Err()
@@ -117,7 +120,7 @@ func (f *Follow) drain(ctx context.Context, names []string, tables []*follower) 
 	})
 	err := all.Wait()
 	return unseen, cmp.Or(eachTable(names, changesAtOnce, func(i int) error {
-		if _, written := tables[i].stream.progress(); err == nil && written.applied.After(quiet) && written.dated.After(quiet.Add(-quietFor)) {
+		if _, written := tables[i].stream.progress(); err == nil && !tables[i].sealed() && written.applied.After(quiet) && written.dated.After(quiet.Add(-quietFor)) {
 			return errStillWritten
 		}
 		return tables[i].explain(ctx, failures[i])
@@ -141,11 +144,37 @@ func (f *Follow) awaitQuiet(ctx context.Context, tables []*follower) time.Time {
 	return time.Time{}
 }
 
-// disableStream reports whether that had been done already.
-func (t *follower) disableStream(ctx context.Context) (already bool, _ error) {
+// closeSource has a source that is Heatsink's refuse all further writes, so that a writer which was overlooked loses none.
+func (t *follower) closeSource(ctx context.Context) error {
+	if !t.stream.isHeatsinks() || t.sealed() {
+		return nil
+	}
+	value := rand.Text()
+	err := call(ctx, t.job.source(), "TagResource", object{"ResourceArn": t.description.TableArn, "Tags": []request.Tag{{Key: wire.ClosedTag, Value: &value}}}, new(object))
+	if client.IsType(err, "UnknownOperationException") { // DynamoDB's emulator has the same region
+		return nil
+	} else if err == nil {
+		t.closedBy = value
+		t.job.note(t.name, "the source's table now refuses writes, for as long as it has the tag "+wire.ClosedTag)
+		_, err = awaitActive(ctx, t.job.source(), t.name)
+	}
+	if err != nil {
+		return fmt.Errorf("closing it to writes at the source: %w", err)
+	} else if status, _, err := t.stream.list(ctx); err != nil || status != "ENABLED" {
+		return err
+	}
+	t.locked(func() { t.saved.Stream.ClosedBy = value })
+	return t.saveShared()
+}
+
+// sealed reports whether the source has taken no write that isn't in its stream, and can take none.
+func (t *follower) sealed() bool { return t.closedBy != "" && t.closedBy == t.saved.Stream.ClosedBy }
+
+// disableStream reports whether that had been done already, while the source could be written to.
+func (t *follower) disableStream(ctx context.Context) (unseen bool, _ error) {
 	for first := true; ; first = false {
 		if status, _, err := t.stream.list(ctx); err != nil || status != "ENABLED" {
-			return first, err
+			return first && !t.sealed(), err
 		}
 		err := call(ctx, t.job.source(), "UpdateTable", object{"TableName": t.name, "StreamSpecification": object{"StreamEnabled": false}}, new(object))
 		// Another change may be under way, or an attempt whose answer was lost may have made this one.
@@ -192,7 +221,7 @@ func Promote(ctx context.Context, target Target, names []string, opened func(tab
 			return err
 		}
 		tags, err := listTags(ctx, to, table.TableArn)
-		switch importing := wire.ImportFence(maps.Keys(tags)) != 0; {
+		switch importing := len(withPrefix(tags, wire.ImportSourceTag)) > 0; {
 		case err != nil || !importing && !named:
 			return err
 		case !importing:

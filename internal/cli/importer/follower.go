@@ -44,12 +44,13 @@ type follower struct {
 	asked   atomic.Int64 // counts the calls of saveShared
 	covered int64        // those that the file is as new as
 
-	mended atomic.Int64
-	ready  atomic.Bool
+	pressed chan struct{} // a write has been slow
+	mended  atomic.Int64
+	ready   atomic.Bool
 }
 
 func (f *Follow) of(p *Plan) *follower {
-	return &follower{job: f, name: p.Name, destination: &destination{
+	return &follower{job: f, name: p.Name, pressed: make(chan struct{}, 1), destination: &destination{
 		Plan: p, to: insistentTarget{f.To, &f.Refusals}, digest: "stream-" + f.identify(p), follows: true,
 		// Each run has a file of its own, or one that woke from a pause could put the next one's back.
 		checkpointPath: func(tableID, run string) string {
@@ -166,16 +167,13 @@ func (t *follower) follow(ctx context.Context) error {
 		if err := t.becomeReady(ctx); err != nil {
 			return err
 		}
-		for wait.For(ctx, t.job.SurveyEvery/2+rand.N(t.job.SurveyEvery/2)) {
-			if err := cmp.Or(t.saveShared(), t.claim.check(ctx, time.Now())); err != nil {
+		for {
+			// The items matter more than the settings, and the stream tells of a source that is gone.
+			t.noteRejected(t.catchUp(ctx, t.job.SurveyEvery/2+rand.N(t.job.SurveyEvery/2)))
+			if err := cmp.Or(ctx.Err(), t.saveShared(), t.claim.check(ctx, time.Now())); err != nil {
 				return err
 			}
-			// The items matter more than the settings, and the stream tells of a source that is gone.
-			if err := t.surveyAgain(ctx); err == nil {
-				t.noteRejected(t.equip(ctx))
-			}
 		}
-		return ctx.Err()
 	})
 	return both.Wait()
 }
@@ -190,11 +188,7 @@ func (t *follower) becomeReady(ctx context.Context) error {
 		}
 		news = fmt.Sprintf("ready, and verified: %d items differed from the source's, and were mended", mended)
 	}
-	if err := t.equip(ctx); err != nil {
-		return err
-	}
-	t.noteRejected(nil)
-	if err := t.stream.await(ctx); err != nil {
+	if err := t.catchUp(ctx, 0); err != nil {
 		return err
 	} else if err := t.mark(ctx, standbyReady); err != nil {
 		return err
@@ -202,6 +196,35 @@ func (t *follower) becomeReady(ctx context.Context) error {
 	t.ready.Store(true)
 	t.job.note(t.name, news)
 	return nil
+}
+
+// catchUp lets some time pass, waits for the stream, and gives the table its source's settings.
+// Until then it raises the budget of a table whose writes are slow: at its source's own, a backlog might never shrink.
+func (t *follower) catchUp(ctx context.Context, after time.Duration) error {
+	caughtUp := make(chan error, 1)
+	go func() {
+		wait.For(ctx, after)
+		caughtUp <- t.stream.await(ctx)
+	}()
+	for {
+		select {
+		case <-t.pressed:
+			if own := t.description.billing().Units[writes]; 2*own > t.job.smallFill() {
+				t.noteRejected(t.raise(ctx, t.job.Budget))
+			} else if own != noLimit { // or else it has the cluster's default, which is likely more than either
+				t.noteRejected(t.raise(ctx, t.job.smallFill()))
+			}
+		case err := <-caughtUp:
+			if err == nil && after > 0 {
+				err = t.surveyAgain(ctx)
+			}
+			if err == nil {
+				err = t.equip(ctx)
+			}
+			t.noteRejected(nil)
+			return err
+		}
+	}
 }
 
 func (t *follower) noteRejected(err error) {

@@ -83,6 +83,10 @@ func (t *follower) compare(ctx context.Context) (mended int64, _ error) {
 		slices.Sort(c.seen)
 		t.locked(func() { t.saved.Pass, t.saved.Cursors = t.saved.Pass+1, nil })
 	}
+	select {
+	case <-t.pressed: // by the scan
+	default:
+	}
 	return t.mended.Load() - before, t.saveShared()
 }
 

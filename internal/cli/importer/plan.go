@@ -23,7 +23,8 @@ type Plan struct {
 	description description // without the indexes that are lost
 	tags        []request.Tag
 	expiresBy   string
-	readable    int64 // the units a second that the source can serve now
+	closedBy    string // the value of the source's wire.ClosedTag
+	readable    int64  // the units a second that the source can serve now
 }
 
 // PlanKeys plans an on-demand table that has only its keys, each given as NAME or NAME:TYPE. The sort key may be empty.
@@ -97,6 +98,8 @@ func survey(ctx context.Context, from Caller, name string) (*Plan, error) {
 		switch {
 		case strings.HasPrefix(key, wire.ImportSourceTag):
 			return nil, errors.New("an import into the source's table is unfinished, so it lacks items")
+		case key == wire.ClosedTag:
+			p.closedBy = *tag.Value
 		case invalid != nil || wire.IsImportTag(key):
 			p.lose(true, "the tag %q", key)
 		default:

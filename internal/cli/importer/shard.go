@@ -26,6 +26,8 @@ const (
 	recent = 2 * time.Second
 	// skew is more than a source's clock can differ from ours, since it takes our signatures.
 	skew = 20 * time.Minute
+	// slowWrite is how long a page may take to write before its table's budget is raised.
+	slowWrite = 500 * time.Millisecond
 	// maxGathered bounds the bytes of a replay that are held back.
 	maxGathered = 64 << 20
 )
@@ -235,6 +237,10 @@ func keyText(schema item.Schema, key string) json.RawMessage {
 
 // write returns once the changes have been made. Each batch keeps its request ID until it has been answered, so a late copy of it is a repeat.
 func (t *follower) write(ctx context.Context, c changes) error {
+	if len(c) == 0 {
+		return nil
+	}
+	defer time.AfterFunc(slowWrite, func() { signal(t.pressed) }).Stop()
 	err := inBatches(ctx, c.entries(t.schema), func(ctx context.Context, batch []entry) error {
 		return t.job.writeBatch(ctx, t.claim, t.name, rand.Text(), batch)
 	})

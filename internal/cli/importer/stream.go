@@ -36,6 +36,8 @@ type position struct {
 	Through time.Time // see place.through
 	Shards  map[string]*place
 	Gap     string `json:",omitempty"` // why it can't be followed any further
+	// ClosedBy is the value of the source's wire.ClosedTag, once that has been seen in force while the stream was enabled.
+	ClosedBy string `json:",omitempty"`
 }
 
 // A gap is an error after which the stream no longer tells how the two tables differ.
@@ -63,6 +65,10 @@ type lastWrite struct{ applied, dated time.Time }
 
 func (s *stream) call(ctx context.Context, name string, in, out any) error {
 	return s.from.CallAs(ctx, rand.Text(), client.Streams+name, in, out)
+}
+
+func (s *stream) isHeatsinks() bool {
+	return strings.Contains(s.saved.ARN, ":"+request.StreamRegion+":")
 }
 
 type listedShard struct {
@@ -218,7 +224,7 @@ func (s *stream) review(listed []listedShard, disabled bool) (next schedule, _ e
 		case p.Parent != "" && parent == nil:
 			orphan = p.Parent
 		case parent != nil && parent.Ended.IsZero():
-		case parent != nil && p.Iterator == "" && children[p.Parent] == 1 && strings.Contains(s.saved.ARN, ":"+request.StreamRegion+":"):
+		case parent != nil && p.Iterator == "" && children[p.Parent] == 1 && s.isHeatsinks():
 			// Heatsink's shards don't rotate, and have two children when their table grows.
 			return next, gap{errors.New("it has been salvaged, and may have lost writes that this cluster still has. Save those first, if you want them")}
 		default:

@@ -18,7 +18,7 @@ import (
 type Following struct {
 	Follow      bool   `help:"Copy the tables while they are written to, and then keep them up to date from their streams, until this is stopped."`
 	Verify      bool   `help:"Compare every item with the source's again, and mend those that differ. This also goes on past a gap in a stream." env:"-"`
-	Cutover     bool   `help:"Once the writers have stopped: disable the source's streams, apply them to their ends, and open the tables here." env:"-"`
+	Cutover     bool   `help:"Once the writers have stopped: disable the source's streams, apply them to their ends, and open the tables here. A source that is Heatsink is closed to writes." env:"-"`
 	FromReads   int64  `help:"Scan each table at so many read units a second (default: half of its read capacity)." placeholder:"UNITS"`
 	FromStreams string `help:"The endpoint of the source's streams (default: DynamoDB's in that region, or else --from)." placeholder:"URL"`
 	Metrics     string `help:"Serve /metrics and /readyz here, without authentication." placeholder:"HOST:PORT" env:"-"`

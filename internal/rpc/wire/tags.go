@@ -28,21 +28,24 @@ const (
 	StandbyTag      = "heatsink:standby" // the whole key
 )
 
+// ClosedTag makes a table refuse every write, whatever its value. A cutover gives it to the table that is left behind.
+const ClosedTag = "heatsink:closed"
+
 // OpeningQuiet is for how long a source must have taken no write when its standby is opened.
 const OpeningQuiet = 2 * time.Second
 
 // IsImportTag takes a tag's key.
 func IsImportTag(key string) bool {
-	return strings.HasPrefix(key, ImportSourceTag) || strings.HasPrefix(key, ImportRunTag) || key == StandbyTag
+	return strings.HasPrefix(key, ImportSourceTag) || strings.HasPrefix(key, ImportRunTag) || key == StandbyTag || key == ClosedTag
 }
 
-// ImportFence returns what a write must bear to be served by a table whose tags have these keys. That is zero unless the table is being
+// ImportFence returns what a write must bear to be served by a table whose tags have these keys. That is zero unless the table is closed, or being
 // imported. A run bears the fence of the source's tag and its own, so it is shut out as soon as another run adds one.
 func ImportFence(keys iter.Seq[string]) uint64 {
 	var own []string
 	importing := false
 	for key := range keys {
-		if source := strings.HasPrefix(key, ImportSourceTag); source || strings.HasPrefix(key, ImportRunTag) {
+		if source := strings.HasPrefix(key, ImportSourceTag) || key == ClosedTag; source || strings.HasPrefix(key, ImportRunTag) {
 			own, importing = append(own, key), importing || source
 		}
 	}
