@@ -136,8 +136,13 @@ func (m *Member) Running() bool { return m.current().Running() }
 // Done is closed when the member's present run ends.
 func (m *Member) Done() <-chan struct{} { return m.current().Done() }
 
-// Pid returns the ID of the member's latest process.
-func (m *Member) Pid() int { return m.current().Pid() }
+// Pid returns the ID of the member's latest process, or zero before its first: a relay may ask about one that is being added.
+func (m *Member) Pid() int {
+	if p := m.current(); p != nil {
+		return p.Pid()
+	}
+	return 0
+}
 
 // Usage returns what the member has used since it last started.
 func (m *Member) Usage() (process.Usage, error) { return process.UsageOf(m.Pid()) }
