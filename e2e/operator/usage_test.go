@@ -30,12 +30,13 @@ type receipt struct {
 	units      map[string][2]float64 // read and written, by table or global index
 	throttled  float64               // reads of blue.small
 	answers    int                   // for red.match
-	unanswered int
+	unanswered int                   // or not told the price
 }
 
 type capacity struct {
 	TableName              string
 	CapacityUnits          float64
+	ReadCapacityUnits      float64 // of a transaction, which is priced as a read if it turns out to have committed already
 	GlobalSecondaryIndexes map[string]struct{ CapacityUnits float64 }
 }
 
@@ -82,9 +83,10 @@ func (r *receipt) buy(c *client.Client, router int, p purchase) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	read := strings.Contains(p.call, "Get") || p.call == "Scan" || p.call == "Query"
 	add := func(name string, units float64) {
 		sum := r.units[name]
-		if strings.Contains(p.call, "Get") || p.call == "Scan" || p.call == "Query" {
+		if read {
 			sum[0] += units
 		} else {
 			sum[1] += units
@@ -92,6 +94,7 @@ func (r *receipt) buy(c *client.Client, router int, p purchase) {
 		r.units[name] = sum
 	}
 	for _, cost := range many.ConsumedCapacity {
+		read = read || cost.ReadCapacityUnits > 0
 		for index, part := range cost.GlobalSecondaryIndexes {
 			add(wire.HiddenName(cost.TableName, index), part.CapacityUnits)
 			cost.CapacityUnits -= part.CapacityUnits
@@ -101,12 +104,13 @@ func (r *receipt) buy(c *client.Client, router int, p purchase) {
 	if p.in["TableName"] != "blue.small" {
 		r.answers++
 	}
+	failed := !answer.Outcome.Refused() && (client.IsType(answer.Err(), "ConditionalCheckFailedException") || client.IsType(answer.Err(), "TransactionCanceledException"))
 	switch {
-	case answer.Outcome == client.NoAnswer:
+	case answer.Outcome == client.NoAnswer, failed && p.ifFailed == 0: // the second has met a lock that a failover left
 		r.unanswered++
 	case answer.Outcome.OverLimit() && p.in["TableName"] == "blue.small":
 		r.throttled++
-	case client.IsType(answer.Err(), "ConditionalCheckFailedException") || client.IsType(answer.Err(), "TransactionCanceledException"):
+	case failed:
 		add("red.match", p.ifFailed)
 	}
 }
@@ -118,7 +122,7 @@ func (r *receipt) goOn(t *testing.T) {
 	eventually(t, func() error { return lacks(fmt.Sprint("more answers: ", count() >= wanted), "true") })
 }
 
-// matches is exact, unless a client has given up on a call. No call costs more than 50 units.
+// matches is exact, unless some call was unanswered. No call costs more than 50 units.
 func (r *receipt) matches(usage inspect.Usage) error {
 	if len(usage.Rows) != 3 {
 		return fmt.Errorf("the usage is %+v", usage)
@@ -133,11 +137,13 @@ func (r *receipt) matches(usage inspect.Usage) error {
 	return nil
 }
 
+// tag returns once the ledger has seen the tag, so that all later hours go to it.
 func (s site) tag(table, team string) {
 	var described struct{ Table struct{ TableArn string } }
 	check(s.t, s.client.Call(s.t.Context(), client.Dynamo+"DescribeTable", object{"TableName": table}, &described))
 	in := object{"ResourceArn": described.Table.TableArn, "Tags": []object{{"Key": "team", "Value": team}}}
 	check(s.t, s.client.Insist(s.t.Context(), client.Dynamo+"TagResource", in, nil))
+	s.await("usage --by-tag team", team)
 }
 
 func TestUsageIsWhatClientsWereToldThroughFailures(t *testing.T) {
