@@ -82,4 +82,3 @@ The last row was first 39 s and 7.3 s. Each table held one of the four turns to 
 - A cutover from DynamoDB can't see a writer that is silent for 2 s and then writes again. Only its access policy can stop that one.
 - Nothing notices that the standby itself has been salvaged.
 - Lower budgets, a new billing mode, and indexes or tags that the source drops are not followed.
-- A salvage's shards were tested only as a listing, and not on real processes.

@@ -32,6 +32,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/cli/importer"
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/sys/wait"
 )
 
@@ -427,6 +428,48 @@ func TestAStreamThatEndsIsAnErrorUntilTheItemsHaveBeenCompared(t *testing.T) {
 	check(t, err)
 	doomed.ends(false, "has been deleted at the source")
 	sameItems(t, to.scan("doomed"), want)
+}
+
+func TestASalvagedSourceStopsItsStandbyWhichKeepsTheLostWrites(t *testing.T) {
+	t.Parallel()
+	from, to := twoSites(t)
+	from.createTable("scores", 1)
+	from.setStream("scores", types.StreamViewTypeNewImage)
+	from.createTable("unfollowed", 1)
+	ports, err := cluster.ClaimPorts()
+	check(t, err)
+	defer ports.Release()
+	metrics := &cluster.Member{Metrics: ports.Address(0)}
+	standby := to.follow(from, from.address(), "--metrics", metrics.Metrics).says("scores: ready", "unfollowed: NOT FOLLOWED")
+	succeeds := func(args ...string) {
+		from.await(fmt.Sprint(args, " succeeds"), func() bool { _, err := from.tryCommand(args...); return err == nil })
+	}
+	nodes := from.Members(cluster.Node)
+	survivor, lost := nodes[0], nodes[1:]
+	succeeds("status", "--check")
+	survivor.Kill()
+	from.setCount("scores", "ada", 1)
+	for _, series := range []string{`heatsink_follow_records_total`, `heatsink_follow_ready{table="scores"}`, `heatsink_follow_stopped{table="unfollowed"}`} {
+		to.await(series+" is 1", func() bool { n, _ := metrics.Metric(to.ctx, series); return n == 1 })
+	}
+
+	cluster.Each(lost, (*cluster.Member).Kill)
+	check(t, survivor.Start())
+	for _, m := range lost {
+		succeeds("declare-lost", "--yes", m.Address)
+		_, err := from.Add(from.ctx, cluster.Node)
+		check(t, err)
+	}
+	from.await("it is salvaged", func() bool {
+		salvage := []string{"salvage", "--keep", "--doubts", t.TempDir() + "/doubts", "--secrets", from.Secrets(), survivor.Address, "--accept-loss", "scores"}
+		return exec.CommandContext(from.ctx, clustertest.Binary(t), salvage...).Run() == nil
+	})
+	standby.ends(false, "has been salvaged")
+	if n := takeCount(to.scan("scores"), "ada", 0); n != 1 {
+		t.Errorf("the standby has the count %d", n)
+	}
+	to.follow(from, from.address(), "scores", "--verify").says("1 items differed").kill()
+	sameItems(t, to.scan("scores"), from.scan("scores"))
 }
 
 // Its source is closed, so nothing has been missed. But the backlog would take ten minutes at the source's budget.

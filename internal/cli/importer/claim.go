@@ -36,6 +36,7 @@ type claim struct {
 	source, run string // the keys of the two tags
 	fence       client.Fence
 	earlier     []string // the runs whose tags it found
+	held        bool     // their tags have been removed
 	fills       []int64  // see budgeted.fills. A run's tag has them for its value
 
 	mu      sync.Mutex
@@ -145,6 +146,8 @@ func (c *claim) CallAs(ctx context.Context, id, target string, in, out any) erro
 func (c *claim) explain(ctx context.Context, err error) error {
 	if errors.Is(err, errRemade) {
 		return errRemade
+	} else if !c.held {
+		return err
 	}
 	return cmp.Or(c.check(ctx, time.Now()), err)
 }

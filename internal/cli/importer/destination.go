@@ -128,6 +128,7 @@ func (d *destination) takeOver(ctx context.Context, fills ...int64) (err error) 
 	if err := d.claim.untag(ctx, d.claim.earlier...); err != nil {
 		return err
 	}
+	d.claim.held = true
 	return d.refresh(ctx)
 }
 

@@ -78,7 +78,8 @@ func (t *follower) prepare(ctx context.Context) error {
 	} else if t.stage == ended {
 		return errors.New("it has been cut over already. To follow it again, delete it in this cluster")
 	}
-	return t.Followable()
+	_, err := t.checkpointOf(withPrefix(t.marks, wire.ImportRunTag))
+	return cmp.Or(t.Followable(), err)
 }
 
 // claimTable leaves the table this run's, and the stream ready to run.
