@@ -71,3 +71,7 @@ An idle router has no lateness, so it can't know when to return. It tries after 
 | **And clients that heed `/readyz`** | 0 | 11, 2,666 |
 
 With a fourteenth of the time, this router is probably really full, and serving more makes its median worse. No answer was wrong.
+
+## Standing aside, with clients on other machines
+
+[At full size](where-the-time-goes.md#the-third-run) the generators shared the starved routers' machines, so standing aside may only have hurt. One machine showed a gain, but it has no tunnel that starves with the router, and its new connections cost nothing. So: do clients on machines of their own gain when a starved router stands aside? A tenth of the size answers that, if two of its ten routers' machines are made to lose 60% of their CPU.

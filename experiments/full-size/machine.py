@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """One machine's part in a run of `heatsink bench fleet`. Start it on every machine at about the same time.
 
-Machines 0 to 2 run control, the next --storage run nodes, and the last --front run routers, each with a load generator.
+Machines 0 to 2 run control, the next --storage run nodes, and the next --front run routers, each with a load generator.
+With --clients, the generators have that many machines of their own, which come last.
 They go through the same steps together, and each leaves what it measured in --out, for report.py.
 """
 import argparse, json, os, random, re, signal, socket, subprocess, tarfile, threading, time, urllib.request
@@ -11,6 +12,7 @@ p.add_argument("--machine", type=int, required=True)
 p.add_argument("--hosts", required=True, help="the machines' names, with %%d for the number")
 p.add_argument("--storage", type=int, required=True)
 p.add_argument("--front", type=int, required=True)
+p.add_argument("--clients", type=int, default=0)
 p.add_argument("--nodes-each", type=int, default=4)
 p.add_argument("--routers-each", type=int, default=2)
 p.add_argument("--heatsink", required=True, help="the build to measure")
@@ -23,6 +25,7 @@ p.add_argument("--share", type=float, default=1, help="of production's tables an
 p.add_argument("--load", type=float, default=1, help="of that share's requests")
 p.add_argument("--faults", nargs="?", const="machine,routers,zone", default="", help="lose a machine, restart the routers and lose a zone, or only some of those")
 p.add_argument("--introduce", action="store_true", help="read from every table first, in place of restarting all routers at once")
+p.add_argument("--starve", type=int, default=0, help="withhold most of the CPU of this many routers' machines")
 p.add_argument("--ignore-readyz", action="store_true", help="keep each generator on its router, though that stands aside")
 a = p.parse_args()
 
@@ -35,11 +38,15 @@ PORT = 7900
 GAUGES = "ready|node_slow|node_(?:tolerated_)?lateness_seconds|router_(?:lateness_seconds|lag_seconds|lossy_links_ratio|queued_requests|answers_waiting)"
 
 host = lambda machine: socket.gethostbyname(a.hosts % machine)
-machines = 3 + a.storage + a.front
-role = "control" if a.machine < 3 else "storage" if a.machine < 3 + a.storage else "front"
-rank = a.machine - {"control": 0, "storage": 3, "front": 3 + a.storage}[role]
+firsts = {"control": 0, "storage": 3, "front": 3 + a.storage, "client": 3 + a.storage + a.front}
+machines = firsts["client"] + a.clients
+role = [role for role, first in firsts.items() if first <= a.machine][-1]
+rank = a.machine - firsts[role]
 me, control = host(a.machine), ",".join(f"{host(m)}:7000" for m in range(3))
 routers = [f"{host(3 + a.storage + m)}:{8000 + 10 * i}" for m in range(a.front) for i in range(a.routers_each)]
+# The routers that this machine's generators send to.
+generators = list(range(rank, len(routers), a.clients) if role == "client" else range(rank * a.routers_each, (rank + 1) * a.routers_each) if role == "front" and not a.clients else [])
+metrics_of = lambda router: router[:-1] + "9"
 local = me.startswith("127.")  # a rehearsal, with an address of loopback for each machine
 listen, private = (me, me) if local else ("0.0.0.0", "127.0.0.1")
 work = os.path.join(a.data, a.name)
@@ -117,6 +124,12 @@ def probe():
         time.sleep(0.1)
 
 
+def tcp():
+    lines = [line.split() for name in ("snmp", "netstat") for line in open("/proc/net/" + name) if line.startswith("Tcp")]
+    counts = dict(zip(lines[0] + lines[2], lines[1] + lines[3]))
+    return {name: int(counts[name]) for name in ("OutSegs", "TCPOrigDataSent", "RetransSegs", "DelayedACKs")}
+
+
 def sample():
     while True:
         programs = {}
@@ -133,7 +146,7 @@ def sample():
         stat = open("/proc/stat").read()
         links = {line.split(":")[0].strip(): [int(line.split(":")[1].split()[i]) for i in (0, 1, 8, 9)] for line in open("/proc/net/dev").readlines()[2:]}
         disks = {f[2]: [int(f[7]), int(f[9]), int(f[12])] for f in map(str.split, open("/proc/diskstats")) if int(f[7])}
-        seen["seconds"].append({"at": round(time.time(), 2), "cpu": [int(n) for n in stat.split()[1:9]], "switches": int(re.search(r"ctxt (\d+)", stat)[1]),
+        seen["seconds"].append({"at": round(time.time(), 2), "cpu": [int(n) for n in stat.split()[1:9]], "tcp": tcp(), "switches": int(re.search(r"ctxt (\d+)", stat)[1]),
                                 "programs": programs, "links": links, "disks": disks})
         time.sleep(1 - time.time() % 1)
 
@@ -142,7 +155,7 @@ class Member:
     def __init__(self, kind, port, *flags):
         self.name, self.address, self.metrics = f"{kind}-{port}", f"{me}:{port}", port + 9
         self.command = [a.heatsink, kind, "--secrets", a.secrets, "--control", control, "--listen", f"{listen}:{port}", "--advertise", self.address,
-                        "--metrics", f"{private}:{self.metrics}", "--pprof", *flags]
+                        "--metrics", f"{listen}:{self.metrics}", "--pprof", *flags]
         self.procs = os.cpu_count() if kind == "control" else max(1, os.cpu_count() // (a.routers_each if kind == "router" else a.nodes_each // 2 or 1))
         if kind != "router":
             self.command += ["--dir", os.path.join(work, self.name)]
@@ -187,21 +200,21 @@ members = {
     "control": lambda: [Member("control", 7000, "--ceiling", "10000", "--grace", "10m")],
     "storage": lambda: [Member("node", 7100 + 10 * i, "--zone", "abc"[rank % 3], "--shards", "2", "--cache", "1024") for i in range(a.nodes_each)],
     "front": lambda: [Member("router", 8000 + 10 * i) for i in range(a.routers_each)],
+    "client": list,
 }[role]()
 
 
-def each(f):
-    for t in [beside(f, i) for i in range(len(members))]:
+def each(f, things):
+    for t in [beside(f, thing) for thing in things]:
         t.join()
 
 
-def bench(i, step, *flags, **more):
-    n = rank * a.routers_each + i
+def bench(n, step, *flags, **more):
     spares = [routers[(n + 1 + k * (len(routers) // 7 or 1) + k) % len(routers)] for k in range(6)]
     size = {"tables": 30000 * a.share, "total-partitions": 100000 * a.share, "rate": 1400000 * a.share * a.load, "budget": 160000 * a.share * a.load}
-    with open(os.path.join(work, f"bench-{i}.log"), "a") as log:
+    with open(os.path.join(work, f"bench-{n}.log"), "a") as log:
         subprocess.run([a.bench, "bench", "fleet", *(f"--{k}={round(v)}" for k, v in size.items()), "--ceiling=10000", "--endpoints", routers[n],
-                        "--spares", ",".join(spares), *["--readyz", f"{private}:{members[i].metrics}"] * (step == "play" and not a.ignore_readyz),
+                        "--spares", ",".join(spares), *["--readyz", ",".join(map(metrics_of, [routers[n], *spares]))] * (step == "play" and not a.ignore_readyz),
                         f"--machines={len(routers)}", f"--machine={n}", *flags], stdout=log, stderr=log, env=dict(env, GOMAXPROCS="2", **more))
     took(step)
 
@@ -213,6 +226,17 @@ def lose_if_hottest(table):
         at(surge + FAULTS["machine"], lambda: [m.freeze() for m in members])
         if "zone" in FAULTS and rank % 3 != 2:  # or its partitions would lose their majorities with the zone
             at(surge + FAULTS["machine"] + 10, lambda: [m.process.send_signal(signal.SIGCONT) for m in members])
+
+
+def starve(until):
+    """Takes 55 to 65% of each core, in slices that nothing can interrupt, as the worst hosts do."""
+    for cpu in range(os.cpu_count()):
+        subprocess.Popen(["taskset", "-c", str(cpu), "chrt", "--fifo", "1", "python3", "-c", f"""
+import random, time
+while time.time() < {until}:
+    end = time.time() + random.expovariate(1 / 0.024)
+    while time.time() < end: pass
+    time.sleep(random.expovariate(1 / 0.016))"""])
 
 
 def base36(n):
@@ -228,24 +252,23 @@ try:
         m.start()
     if a.machine == 0:
         subprocess.run([a.heatsink, "found", "--secrets", a.secrets, "--control", control, "--nodes", str(a.storage * a.nodes_each)], timeout=60)
-    each(lambda i: members[i].ready("start"))
+    each(lambda m: m.ready("start"), members)
 
     together("create")
-    if role == "front":
-        each(lambda i: bench(i, "create", "--create"))
+    each(lambda n: bench(n, "create", "--create"), generators)
 
     together("maps")
-    if role == "front" and a.introduce:
-        each(lambda i: bench(i, "maps", "--create", RIG_INTRODUCE="1"))
+    if a.introduce:
+        each(lambda n: bench(n, "maps", "--create", RIG_INTRODUCE="1"), generators)
     elif role == "front":
-        each(lambda i: (members[i].stop(), members[i].start(), members[i].ready("maps")))
+        each(lambda m: (m.stop(), m.start(), m.ready("maps")), members)
 
     start = int(together("play")) + 10
     surge = start + WARM_UP + CALM
     seen["periods"] = {"calm": start + WARM_UP, "surge": surge, **{name: surge + s for name, s in FAULTS.items()}, "end": surge + LENGTH}
     for m in members if role != "control" else []:
         beside(m.watch, start + WARM_UP, surge + LENGTH)
-    if role == "control" or rank % 12 == 0:
+    if role == "control" or members and rank % 12 == 0:
         for name, when in seen["periods"].items():
             at(when - 1, members[0].keep, name + ".metrics", "/metrics")
         for name in ("calm", "surge"):
@@ -257,9 +280,10 @@ try:
     if "routers" in FAULTS and role == "front":
         for i, m in enumerate(members):
             at(surge + FAULTS["routers"] + 2.5 * ((rank + 5 * i) % 10), m.restart)
-    if role == "front":
-        each(lambda i: bench(i, "play", "--overload=2", f"--warm-up={WARM_UP}s", f"--calm={CALM}s", f"--surge={LENGTH}s", f"--start-at={start}",
-                             *(f"--event={name}={s}s" for name, s in FAULTS.items()), "--record", os.path.join(kept, f"{rank * a.routers_each + i}.rec")))
+    if role == "front" and rank < a.starve:
+        at(start + WARM_UP - 10, starve, surge + LENGTH)
+    each(lambda n: bench(n, "play", "--overload=2", f"--warm-up={WARM_UP}s", f"--calm={CALM}s", f"--surge={LENGTH}s", f"--start-at={start}",
+                         *(f"--event={name}={s}s" for name, s in FAULTS.items()), "--record", os.path.join(kept, f"{n}.rec")), generators)
     time.sleep(max(0, surge + LENGTH - time.time()))
     together("end")
 finally:

@@ -30,6 +30,7 @@ def use(m, period):
     links = {name: [(y - x) / span for x, y in zip(first["links"][name], counts)] for name, counts in last["links"].items() if name != "lo"}
     busiest = max(links.values(), key=lambda link: link[3])
     u["packets out"], u["MB out"] = busiest[3], busiest[2] / 1e6
+    u.update({"TCP " + name: (n - first["tcp"][name]) / span for name, n in last["tcp"].items()})
     u["switches"] = (last["switches"] - first["switches"]) / span
     u["disk busy"] = max([(d[2] - first["disks"].get(name, d)[2]) / 1000 / span for name, d in last["disks"].items()] + [0.0])
     return collections.defaultdict(float, u)
@@ -42,12 +43,12 @@ def merged(*records):
 
 
 table("Seconds until processes had finished a step", ["step", "half", "90%", "the last"],
-      [[f"{step}: {role}", *quantiles(times, 0.5, 0.9, 1)] for step in ("start", "create", "maps", "rolling") for role in ("control", "storage", "front")
+      [[f"{step}: {role}", *quantiles(times, 0.5, 0.9, 1)] for step in ("start", "create", "maps", "rolling") for role in ("control", "storage", "front", "client")
        if (times := [t for m in machines if m["role"] == role for t in m["took"].get(step, [])])])
 table("A bare round trip, ms", ["period", "p50", "p90", "p99", "longest"],
       [[name, *quantiles([ms for m in machines for at, _, ms in m["round_trips"] if since <= at < until], 0.5, 0.9, 0.99, 1)]
        for name, (since, until) in {"idle": (machines[0]["steps"]["play"] + 4, machines[0]["steps"]["play"] + 9), **periods}.items()])
-for role in ("front", "storage", "control"):
+for role in sorted({m["role"] for m in machines}):
     uses = {name: [use(m, period) for m in machines if m["role"] == role and m.get("frozen", 2e9) > period[1] - 1] for name, period in periods.items()}
     kinds = [k for k in dict.fromkeys(k for us in uses.values() for u in us for k in u) if max(statistics.mean(u[k] for u in us) for us in uses.values()) > 0.02]
     table(f"Cores and rates of a {role} machine: the mean, and the calm's spread", ["", *periods, "calm: least", "90%", "most"],
@@ -78,5 +79,5 @@ for name, period in periods.items():
         u = use(m, period)
         rows.append([m["machine"], number("p50 ms"), number("p99 ms"), number("refused in all"), u["withheld"], u["idle"]])
     rows.sort(key=lambda row: row[2])
-    table(f"Bystanders' reads by front machine, {name}: the best, the median, 90%, and the last five", ["machine", "p50 ms", "p99 ms", "refused", "cores withheld", "idle"],
+    table(f"Bystanders' reads by their generators' machine, {name}: the best, the median, 90%, and the last five", ["machine", "p50 ms", "p99 ms", "refused", "cores withheld", "idle"],
           [rows[0], rows[len(rows) // 2], rows[len(rows) * 9 // 10], *rows[-5:]])
