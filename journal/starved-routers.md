@@ -75,3 +75,12 @@ With a fourteenth of the time, this router is probably really full, and serving 
 ## Standing aside, with clients on other machines
 
 [At full size](where-the-time-goes.md#the-third-run) the generators shared the starved routers' machines, so standing aside may only have hurt. One machine showed a gain, but it has no tunnel that starves with the router, and its new connections cost nothing. So: do clients on machines of their own gain when a starved router stands aside? A tenth of the size answers that, if two of its ten routers' machines are made to lose 60% of their CPU.
+
+**The first try met another limit.** `7c705abd` ran six times at the whole rate, heeding `/readyz` and ignoring it in turn, for 48 core-hours. A machine's tunnel is one thread, which carries about 60,000 packets a second each way. With clients elsewhere, a routers' machine needs 45,000 in the calm, and the hot keys' retries then fill it: its thread took 0.93 to 0.97 of a core, and 1,500 to 9,000 segments a second were sent again. So every tournament had a p99 of 4 to 8 s, mostly in the sockets. And a router that had lost 60% of its CPU stood aside only now and then.
+
+| at the whole rate | heeded | ignored |
+|---|---|---|
+| Ordinary requests refused in the calm, of 2.3 million | 1,633, 2, 375 | 2,600, 767, 1,536 |
+| Bystanders refused in the tournament, of 133,000 | **1,556, 1,060**, 12 | 152, 583, 186 |
+
+In the worst run a fifth of the routers stood aside, and the rest had no room for their clients. So standing aside needs spare capacity, as losing a router does. The second try has six tenths of the rate, and takes 80% of those machines' CPU.

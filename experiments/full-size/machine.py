@@ -229,14 +229,14 @@ def lose_if_hottest(table):
 
 
 def starve(until):
-    """Takes 55 to 65% of each core, in slices that nothing can interrupt, as the worst hosts do."""
+    """Takes about 80% of each core, in slices that nothing can interrupt, as the worst hosts do."""
     for cpu in range(os.cpu_count()):
         subprocess.Popen(["taskset", "-c", str(cpu), "chrt", "--fifo", "1", "python3", "-c", f"""
 import random, time
 while time.time() < {until}:
-    end = time.time() + random.expovariate(1 / 0.024)
+    end = time.time() + random.expovariate(1 / 0.040)
     while time.time() < end: pass
-    time.sleep(random.expovariate(1 / 0.016))"""])
+    time.sleep(random.expovariate(1 / 0.010))"""])
 
 
 def base36(n):
