@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 )
 
@@ -11,8 +10,19 @@ const spreadTraffic = 2 * heaviestMove
 // Crowded reports whether some node leads or holds more than twice its share of the partitions, among the nodes of their cells.
 func (c *Cluster) Crowded(ids []ID) bool {
 	s, homes, nodes := newSpread(c, ids), map[int]bool{}, 0
+	var led, held int // the most of any node
 	for _, id := range ids {
-		homes[c.partitions[id].cell()] = true
+		p := c.partitions[id]
+		homes[p.cell()] = true
+		if p.leader != nil {
+			led = max(led, s.led[p.leader])
+		}
+		for _, n := range p.seats {
+			held = max(held, s.held[n])
+		}
+	}
+	if max(led, held) <= 2 { // no share is under one, and a new controller asks this of every table
+		return false
 	}
 	for _, n := range c.nodes {
 		if n.condition == Up && homes[n.cell] {
@@ -20,9 +30,7 @@ func (c *Cluster) Crowded(ids []ID) bool {
 		}
 	}
 	share := func(count int) int { return (count + nodes - 1) / nodes }
-	return nodes > 0 && slices.ContainsFunc(c.nodes, func(n *node) bool {
-		return s.led[n] > 2*share(len(ids)) || s.held[n] > 2*share(Replicas*len(ids))
-	})
+	return nodes > 0 && (led > 2*share(len(ids)) || held > 2*share(Replicas*len(ids)))
 }
 
 // Spread plans the next steps that even some partitions out over the nodes, whatever else those hold, since a load is expected
