@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -91,7 +90,7 @@ func (n *node) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
 
 // reportTo keeps control informed. Nothing else in the node ever waits for it.
 func (n *node) reportTo(control wire.ControlClient) {
-	full, failing, directories := true, false, client.Directories{}
+	full, failing, directories, cadence := true, false, client.Directories{}, client.NewCadence(reportEvery)
 	for {
 		ack, err := n.report(control, full, directories.Digests())
 		if n.life.Err() != nil {
@@ -114,7 +113,7 @@ func (n *node) reportTo(control wire.ControlClient) {
 		case <-n.life.Done():
 			return
 		case <-n.reportNow:
-		case <-time.After(reportEvery*9/10 + rand.N(reportEvery/5)): // nodes that started together drift apart
+		case <-time.After(cadence.Rest()):
 		}
 	}
 }

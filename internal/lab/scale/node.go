@@ -156,7 +156,8 @@ func (n *node) create(c *wire.CreateReplica) *partition {
 // reportTo follows a real node's rules. Above all, after a failure it reports in full only once a small report has got through.
 func (n *node) reportTo(control wire.ControlClient) {
 	ctx, list, directories := n.world.ctx, new(wire.NodeList), client.Directories{}
-	wait.For(ctx, rand.N(reportEvery))
+	cadence := client.NewCadence(reportEvery)
+	wait.For(ctx, cadence.Rest())
 	for full, failing, tick := true, false, 0; n.thaw(ctx) == nil; tick++ {
 		report := n.report(full, tick, list)
 		report.RememberedDirectories = directories.Digests()
@@ -174,7 +175,7 @@ func (n *node) reportTo(control wire.ControlClient) {
 			list = cmp.Or(ack.Nodes, list)
 		}
 		if full, failing = err == nil && (failing || ack.WantFull), err != nil; !full || report.Full {
-			wait.For(ctx, reportEvery*9/10+rand.N(reportEvery/5))
+			wait.For(ctx, cadence.Rest())
 		}
 	}
 }
