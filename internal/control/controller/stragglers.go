@@ -14,8 +14,9 @@ const (
 	stragglerLateness, stragglerRatio, stragglerReports = 50 * time.Millisecond, 4, 3
 	// So many routers must serve for each that stands aside, which gives them at most a quarter more to do.
 	servingForEachAside = 4
-	// An idle router can't tell whether it would be late under load, so after asideFor it is tried again.
-	asideFor = 30 * time.Second
+	// An idle router can't tell whether it would be late under load, so after asideFor it is tried again. A trial that fails
+	// costs its clients some seconds, so each doubles the time until the next, up to longestAside.
+	asideFor, longestAside = 30 * time.Second, 8 * time.Minute
 )
 
 // A promptness is what is known of a router's speed. It outlasts the router's reports, and is not stored.
@@ -23,6 +24,7 @@ type promptness struct {
 	lateness    time.Duration
 	lateReports int // in a row
 	asideUntil  time.Duration
+	asideFor    time.Duration // the last time
 }
 
 // standsAside judges a router that has just reported its lateness.
@@ -42,8 +44,12 @@ func (ps *processSet) standsAside(now time.Duration, p *process) bool {
 		s.lateReports = 0
 	default:
 		if s.lateReports++; s.lateReports >= stragglerReports {
-			s.lateReports, s.asideUntil = 0, now+asideFor
-			ps.history.note(wire.Event_MEMBER, "", "router %s is much later than the others, and stands aside for %v", p.Address, asideFor)
+			if now > s.asideUntil+s.asideFor { // it has since served for as long as it was away
+				s.asideFor = 0
+			}
+			s.asideFor = min(max(asideFor, 2*s.asideFor), longestAside)
+			s.lateReports, s.asideUntil = 0, now+s.asideFor
+			ps.history.note(wire.Event_MEMBER, "", "router %s is much later than the others, and stands aside for %v", p.Address, s.asideFor)
 		}
 	}
 	return now < s.asideUntil

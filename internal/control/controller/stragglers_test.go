@@ -87,3 +87,26 @@ func TestARouterStopsStandingAsideWhenOthersHaveGone(t *testing.T) {
 		t.Error("it stands aside though only three serve")
 	}
 }
+
+func TestARouterThatStaysLateIsTriedLessAndLessOften(t *testing.T) {
+	r := newRouters(t, 10, 0)
+	standsAsideFor := func(want time.Duration) {
+		t.Helper()
+		r.report(stragglerReports)
+		var away time.Duration
+		for ; r.aside[3] && away <= want; away += time.Second {
+			r.report(1)
+		}
+		if away != want {
+			t.Fatalf("it stood aside for %v, and not %v", away, want)
+		}
+	}
+	r.late[3] = time.Second
+	for _, times := range []time.Duration{1, 2, 4, 8, 16, 16} {
+		standsAsideFor(times * asideFor)
+	}
+	r.late[3] = 0
+	r.report(int(longestAside / time.Second))
+	r.late[3] = time.Second
+	standsAsideFor(asideFor)
+}
