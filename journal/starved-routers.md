@@ -62,7 +62,7 @@ Only the last was built. The measure is the greater of lateness and lag. Latenes
 
 A load balancer for TCP seldom moves a connection that is open, and SDKs keep theirs. So the router also closes each one after its next answer. It does that once: with no load balancer, a handshake for every request would finish it off.
 
-An idle router has no lateness, so it can't know when to return. It tries after 30 s, and is out again in 3 if nothing has changed. So a router on a lastingly bad host still takes about a tenth of its share, and more behind a load balancer that is slow to notice.
+An idle router has no lateness, so it can't know when to return. It tries after 30 s, and is out again in 3 if nothing has changed. [Each such trial](#the-trials-are-what-hurts) doubles the time until the next.
 
 | real processes, 25 s, on a busy machine | bystanders refused, of 1,972 | their reads: p50, p99 (ms) |
 |---|--:|--:|
@@ -84,3 +84,23 @@ With a fourteenth of the time, this router is probably really full, and serving 
 | Bystanders refused in the tournament, of 133,000 | **1,556, 1,060**, 12 | 152, 583, 186 |
 
 In the worst run a fifth of the routers stood aside, and the rest had no room for their clients. So standing aside needs spare capacity, as losing a router does. The second try has six tenths of the rate, and takes 80% of those machines' CPU.
+
+### The trials are what hurts
+
+Six more runs of `7c705abd` took 52 core-hours, on other machines. The clients' own hosts withheld up to 5.9 cores, so the refusals say more than the latencies. In the last run that ignored `/readyz`, one client machine missed the start, and so a tenth of the tables were never made.
+
+| at six tenths of the rate | heeded | ignored |
+|---|---|---|
+| Bystanders refused in the calm, of 80,000 | 0, 0, 0 | 0, 931, 613 |
+| Their mean ms in a router, in the calm | 7.7, 1.0, 0.2 | 20, 49, 38 |
+| Bystanders refused in the tournament | 10, **1,006, 743** | 822, 178, 0 |
+
+**Standing aside works for as long as it lasts, so it stays.** But its 30 s ended ten seconds into each tournament. In the two bad runs, all but one of those refusals fell in the five seconds after that, about as many as a whole run that ignored it had.
+
+| option | verdict |
+|---|---|
+| Return only once the idle router's lag is low | The gauges refute it. A starved router with no load read 0 to 4 ms |
+| Send it a little load, to find out | `/readyz` is all or nothing, and a little load would not make it late |
+| **Double the time away after each failed trial, up to 8 minutes** | A lastingly bad router then hurts for 5 s in 485, and not in 35. One that is stopped and started is tried at once |
+
+That gain is arithmetic, and was not run on a cluster. The first trial still comes after 30 s. The cost is that a router whose host has recovered stays out for up to as long as it was bad.
