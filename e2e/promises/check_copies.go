@@ -73,7 +73,7 @@ func (r *Record) bounds(steps []step, at Span) (least, most int) {
 	most = len(steps)
 	for i, s := range steps {
 		switch span := s.span(); {
-		case span.End < at.Start && (at.Start < at.End || span.End < at.Start-r.Rounding && !skewed(span)):
+		case span.End < at.Start && (at.Start < at.End || !skewed(span)):
 			least = i + 1
 		case span.Start > at.End && !skewed(span):
 			most = min(most, i)

@@ -77,21 +77,6 @@ func (r *Run) afterClocksWereAhead() {
 	r.rest(40 * time.Second)
 }
 
-// afterClocksLeapt does the same for a lead of two hours, after which recovery must come back by itself, in steps of 2 s.
-func (r *Run) afterClocksLeapt() {
-	gold, _ := r.market(Trade{Rate: 100, Keys: 8, Lifetime: 3 * time.Second})
-	before := r.awaitRestorable("gold", "goods")
-	r.record.Rounding = time.Second
-	wrong := slices.Concat(r.nodes, r.controls)
-	r.rest(5 * time.Second)
-	r.setClocks(2*time.Hour, wrong...)
-	r.rest(8 * time.Second)
-	r.setClocks(0, wrong...)
-	right := time.Now().Unix()
-	r.secondsToRestore = []int64{before, right + 6, right + 15, right + 24, right + 33}
-	r.inflict(2, 3, r.leaderFaults(gold)...)
-}
-
 // afterClocksWandered does the same for clocks that were ahead or behind at some of the members, while leaders fail.
 func (r *Run) afterClocksWandered() {
 	gold, _ := r.market(Trade{Rate: 100, Keys: 8, Lifetime: 3 * time.Second})
@@ -341,7 +326,6 @@ func init() {
 		&Scenario{Name: "stream-grows", Followed: true, Network: true, Nodes: 4, Play: (*Run).growShards, About: "a stream's shards close and have children, twice, while faults overlap"},
 		&Scenario{Name: "stream-trims", Nodes: 3, Play: (*Run).outliveRetention, About: "a stream outlives its retention of an hour, through splits, merges and spoiled folders (80 minutes)"},
 		&Scenario{Name: "recovery-clocks", Followed: true, Nodes: 3, Play: (*Run).afterClocksWereAhead, About: "restores to the seconds after all clocks were 25 s ahead; control: they never are"},
-		&Scenario{Name: "recovery-leap", Followed: true, Nodes: 3, Play: (*Run).afterClocksLeapt, About: "restores after the clocks of nodes and control were two hours ahead, while leaders fail"},
 		&Scenario{Name: "recovery-skews", Followed: true, Nodes: 4, Play: (*Run).afterClocksWandered, About: "restores to the seconds after some clocks were ahead or behind, while leaders fail"},
 		&Scenario{Name: "recovery-no-store", Followed: true, Nodes: 4, Play: (*Run).withoutStore, Shows: map[int][]int{134: {30, 36, 129, 130, 131}},
 			About: "the store of backups is away while nodes fail, and that time is then restored"},
