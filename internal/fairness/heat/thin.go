@@ -13,12 +13,12 @@ const (
 	leastThin, thinSample = 0.1, 128
 )
 
-// thinness is from 0 to 1. It is zero with no baseline.
+// thinness is from 0 to 1. It is zero with no baseline. The further a key has strayed past its baseline, the less the visits that it rests on count for.
 func (v *visits) thinness() float64 {
 	if v.usual() == 0 {
 		return 0
 	}
-	return 1 - beyond(v.past.visits, thinVisits)
+	return 1 - beyond(v.past.visits/(1+v.unusual()), thinVisits)
 }
 
 // hidden is its thinness, if only its baseline keeps it from ranking behind a player who has returned.

@@ -76,7 +76,7 @@ func TestNoChangeMakesTheScoresWorseInProduction(t *testing.T) {
 		refused, over1s int
 	}{
 		{"crowds", Config{Budget: 2000, Clients: sim.Pooled, Shapes: named("ticks3", "growing", "large-both")}, 30, 10},
-		{"slow keys", Config{Budget: 2000, Clients: sim.Pooled, Shapes: named("heating600")}, 5, 5},
+		{"slow keys", Config{Budget: 2000, Clients: sim.Pooled, Shapes: named("heating300", "heating600")}, 5, 5},
 		{"announced", Config{Budget: 2000, Clients: sim.Pooled, Shapes: named("ticks3", "large-both"), Announce: []sim.Announcement{sim.Announced}}, 0, 0},
 		{"a larger budget", Config{Budget: 10_000, Clients: sim.Pooled, Shapes: named("ticks3", "opening-twice")}, 5, 0},
 		{"no pools", Config{Clients: sim.Unpooled, Shapes: named("waves", "ticks10")}, 10, 60},
