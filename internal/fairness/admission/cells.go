@@ -29,11 +29,3 @@ func (l *live) receiveForCell(now time.Duration, from string, kind heat.Kind, m 
 	l.cellPools[kind].Receive(now, from, m)
 	return true
 }
-
-func (l *live) tickCellPool(now time.Duration, kind heat.Kind) (again time.Duration) {
-	if pool := l.cellPools[kind]; pool != nil && !pool.Forsaken(now) {
-		return pool.Tick(now)
-	}
-	l.cellPools[kind] = nil
-	return budget.Never
-}

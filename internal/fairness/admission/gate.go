@@ -10,8 +10,9 @@
 package admission
 
 import (
-	"container/heap"
 	"time"
+
+	"github.com/google/btree"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/budget"
@@ -60,7 +61,7 @@ type Counters struct {
 	Waited   uint64
 	Refused  [wire.Refusal_BUSY + 1]uint64 // by cause
 	Units    float64                       // admitted, as budgets count them
-	Borrowed float64                       // tokens received from the pool
+	Borrowed float64                       // tokens received from the pool, or gathered
 }
 
 // A Gate admits requests to the partitions that one shard leads.
@@ -69,7 +70,8 @@ type Gate struct {
 	host      Host
 	tables    map[uint64]*Table
 	questions map[string]*questions // by node
-	agenda    agenda
+	agenda    *btree.BTreeG[*Table] // those that need a tick
+	scheduled uint64
 	counters  Counters
 	pressure  pressure // on the node
 	// Calls that the host is owed. They are made last, since the host may call back.
@@ -78,7 +80,7 @@ type Gate struct {
 
 // New returns a Gate with no tables.
 func New(cfg Config, host Host) *Gate {
-	return &Gate{cfg: cfg, host: host, tables: map[uint64]*Table{}, questions: map[string]*questions{}}
+	return &Gate{cfg: cfg, host: host, tables: map[uint64]*Table{}, questions: map[string]*questions{}, agenda: btree.NewG(8, sooner)}
 }
 
 // Table returns the table's admission on this node, and creates it if need be.
@@ -124,17 +126,17 @@ func (g *Gate) Receive(now time.Duration, from string, table uint64, m *wire.Adm
 
 // NextTick says when Tick next has work, which may be at once. Any call can change it.
 func (g *Gate) NextTick() (at time.Duration, ok bool) {
-	if len(g.agenda) == 0 {
-		return 0, false
+	if t, ok := g.agenda.Min(); ok {
+		return t.due, true
 	}
-	return g.agenda[0].due, true
+	return 0, false
 }
 
 // Tick does whatever is due. An early call costs next to nothing.
 func (g *Gate) Tick(now time.Duration) {
 	var due []*Table
-	for len(g.agenda) > 0 && g.agenda[0].due <= now {
-		t := heap.Pop(&g.agenda).(*Table)
+	for at, ok := g.NextTick(); ok && at <= now; at, ok = g.NextTick() {
+		t, _ := g.agenda.DeleteMin()
 		t.due = budget.Never
 		due = append(due, t)
 	}
@@ -153,37 +155,12 @@ func (g *Gate) Counters() Counters { return g.counters }
 
 // schedule makes sure that the table is ticked by this time.
 func (t *Table) schedule(at time.Duration) {
-	if at >= t.due {
-		return
-	}
-	listed := t.due != budget.Never
-	t.due = at
-	if listed {
-		heap.Fix(&t.gate.agenda, t.place)
-	} else {
-		heap.Push(&t.gate.agenda, t)
+	if g := t.gate; at < t.due {
+		g.agenda.Delete(t)
+		g.scheduled++
+		t.due, t.place = at, g.scheduled
+		g.agenda.ReplaceOrInsert(t)
 	}
 }
 
-// An agenda is a heap of the tables that need a tick, soonest first.
-type agenda []*Table
-
-func (a agenda) Len() int           { return len(a) }
-func (a agenda) Less(i, j int) bool { return a[i].due < a[j].due }
-
-func (a agenda) Swap(i, j int) {
-	a[i], a[j] = a[j], a[i]
-	a[i].place, a[j].place = i, j
-}
-
-func (a *agenda) Push(t any) {
-	t.(*Table).place = len(*a)
-	*a = append(*a, t.(*Table))
-}
-
-func (a *agenda) Pop() any {
-	last := len(*a) - 1
-	t := (*a)[last]
-	(*a)[last], *a = nil, (*a)[:last]
-	return t
-}
+func sooner(a, b *Table) bool { return a.due < b.due || a.due == b.due && a.place < b.place }

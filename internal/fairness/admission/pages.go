@@ -92,32 +92,21 @@ func (t *Table) tryPage(now time.Duration, tk *Ticket) obstacle {
 	if now-max(tk.arrived, p.pageRead) > ceilingPatience {
 		onCeiling.Watermark = 0
 	}
-	switch ofCeiling := tk.step.paysCeiling(); {
+	switch {
 	case t.live.pages.shutsOut(tk, t.settings), onBudget.Page && t.live.pages.Behind(now, tk.pageSince):
 		return atLevel
 	case tk.step != reading && (account.Level(now) < onBudget.Watermark || account.Yields(now, onBudget)):
 		return atLevel
-	case ofCeiling && (p.pageTurn.Behind(now, tk.pageSince) || p.ceiling.Level(now) < watermark || p.ceiling.Yields(now, budget.Claim{Units: onCeiling.Units, Watermark: watermark})):
+	case tk.step.paysCeiling() && (p.pageTurn.Behind(now, tk.pageSince) || p.ceiling.Level(now) < watermark || p.ceiling.Yields(now, budget.Claim{Units: onCeiling.Units, Watermark: watermark})):
 		return atCeiling
-	case ofCeiling && !t.gate.ceilingAllows(now, t, p, onCeiling):
-		return atRefill
-	case ofCeiling && t.crowded(tk):
-		return atFlight
-	case ofCeiling:
-		p.ceiling.Take(onCeiling)
-		p.pageTurn, p.pageRead = budget.Turn{}, now
-	default:
-		var paid bool
-		if tk.receipt, paid = account.Pay(now, onBudget); !paid {
-			return atAccount
-		}
-		if onBudget.Page {
-			t.live.pages.Turn = budget.Turn{}
-		}
 	}
-	tk.begin()
-	t.gate.counters.Admitted++
-	return none
+	in := t.take(now, tk, onCeiling, onBudget)
+	if in == none && tk.step.paysCeiling() {
+		p.pageTurn, p.pageRead = budget.Turn{}, now
+	} else if in == none && onBudget.Page {
+		t.live.pages.Turn = budget.Turn{}
+	}
+	return in
 }
 
 // takesTurns reports whether the ticket waits as a page, in order of age. Such a wait is no sign of overload, since
@@ -127,14 +116,4 @@ func (tk *Ticket) takesTurns(in obstacle) bool {
 		return tk.largePage
 	}
 	return tk.step != whole && !tk.class.Hot
-}
-
-// await notes a ticket that takesTurns.
-func (l *pageLine) await(now time.Duration, tk *Ticket, in obstacle) {
-	if in.ofBudget() {
-		l.Wait(now, tk.pageSince, turnLife)
-		l.units += tk.price(tk.Units)
-	} else {
-		tk.partition.pageTurn.Wait(now, tk.pageSince, turnLife)
-	}
 }

@@ -68,9 +68,6 @@ func (w *waiting) push(now time.Duration, tk *Ticket) (evicted *Ticket) {
 }
 
 func (w *waiting) note(tk *Ticket) {
-	if w.latest == nil {
-		w.latest, w.pools = map[uint64]time.Duration{}, pools{}
-	}
 	w.latest[tk.flow()] = max(w.latest[tk.flow()], tk.place)
 }
 

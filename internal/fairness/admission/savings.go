@@ -91,9 +91,6 @@ func (g *Gate) hearSavings(now time.Duration, t *Table, s *wire.Savings) {
 	if t.live == nil {
 		t.wake(now)
 	}
-	if t.live.savings == nil {
-		t.live.savings = map[Tenure]heardSavings{}
-	}
 	t.live.savings[Tenure{s.GetPartition(), s.GetGeneration(), s.GetTerm()}] = heardSavings{s, now}
 	for _, p := range t.led {
 		p.advances.claim(now, t.live.savings, t.settings)

@@ -40,7 +40,7 @@ func TestACallRightBehindALoanDoesNotTakeItBack(t *testing.T) {
 
 func TestASurchargeThatCannotBePaidIsNotAskedForForEver(t *testing.T) {
 	a, now := borrowing(), time.Minute
-	a.Surcharge(now, Receipt{expiry: now - time.Second}, 10)
+	a.Surcharge(now, Receipt{expiry: now - time.Second}, 10, false)
 	for ; now != Never; now = a.Tick(now) { // nothing is minted, and nobody answers
 		if now > time.Minute+2*window {
 			t.Fatalf("it still wants %v tokens", a.Owed())

@@ -51,12 +51,7 @@ func (s *Shard) describeHeat(id uint64, q *wire.HeatQuestion) *wire.HeatReport {
 		return nil
 	}
 	s.recordings.start(s.now, t, q)
-	var keys []*wire.BusyKey
-	for _, k := range t.admission.TopKeys(heatmap.MaxKeys) {
-		if k.Demand >= busyDemand {
-			keys = append(keys, &wire.BusyKey{Hash: k.Hash, Hot: k.Hot, Demand: float32(k.Demand), Served: float32(k.Served)})
-		}
-	}
+	keys := slices.DeleteFunc(t.admission.TopKeys(heatmap.MaxKeys), func(k *wire.BusyKey) bool { return k.Demand < busyDemand })
 	report := t.recorder.Report(s.now, q, t.budgets(), keys)
 	report.Splits = splitLog(s.host, id)
 	report.SharedReads, report.SharedReaders = t.shared.Reads, t.shared.Readers

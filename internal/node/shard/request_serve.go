@@ -297,7 +297,7 @@ func (s *server) decided(c *call, d admission.Decision) {
 		s.stats.Refused[d.Cause]++
 		s.reply(c, &wire.Reply{
 			Status: wire.Reply_REFUSED, Refusal: d.Cause, RetryAfterMs: uint32(d.RetryAfter.Milliseconds()), Least: d.Least,
-			TagWouldHelp: d.Cause == wire.Refusal_HOT_KEY && d.AtCeiling && s.sharing.tagWouldHelp(c.req),
+			TagWouldHelp: d.Cause == wire.Refusal_HOT_KEY && c.ticket.Limit == wire.Limit_LIMIT_CEILING && s.sharing.tagWouldHelp(c.req),
 		}, 0)
 	case admission.NotLed:
 		c.admitter = nil
