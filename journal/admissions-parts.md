@@ -22,3 +22,31 @@ In 510 more openings, 6 bystanders' requests were refused with it and 6 without,
 
 **The limit in flight** is kept on reasoning alone. It bounds what a stall of the disk can let go at its end. The history's check counts only requests that began and ended within a window, so no seed could show that.
 Its own tests do: 1,000 units in flight without it, and 200 with.
+
+## A second time, to make it smaller
+
+Seats and half-price reads had grown package `admission` from 2,734 lines in 0.4 to 2,823, without its tests. So 45 rules of it and of `heat` were [switched off](../experiments/admission/without-45-rules.patch) at `7c705abd`.
+Each met the quick tests of `fairness` alone. The simulation's tests take 43 minutes of CPU, so 25 of the survivors met those in three groups of unlike rules, and we matched failures to rules by their subjects. What still survived met three seeds of the scorecard.
+
+| what showed that it is needed | rules |
+|---|---|
+| A quick test | Waiting for a new leader; clearing suspects behind a backlog, and each half of that; the flat queue, and its gap between kinds; partitions without a lease go last; expected retries; the guaranteed sixteenth; the starved fade; doubt after an outage; batches' rank; retries within a burst; growth in units; a passing shortage |
+| A test of the simulation, in a group | Gradual surcharges; comparing mildness between nodes; paced watermarks; stampedes; adding both kinds' queues; convicting large items; auditing a ceiling; lowered limits; ending a line that stands; outgrowing mildness |
+| The scorecard | The lingering bar of mildness: `shifting` refused 20 for 9, and bystanders of `twice` waited 111 ms for 5 |
+| A shape made for it | The flat queue at a ceiling: 474 of another table's 3,667 requests took over a second, where none had. **No test guards it** |
+| Earlier trials, not repeated | `Unshed`, a lone key's watermark, bursts' weight, risen prices, and the spacing of a key's requests |
+| Not told apart from others of its group, or not played | The busy keys' band; the line of large items; a growing line; withheld reads; keys below their share; mildness by price, and beside announced keys; the cap on a rank with no surplus |
+| **Nothing; deleted** | Steady keys' own line, and a narrower margin of growth for fast keys |
+| Nothing; kept | Large suspects' line, and two conditions on refusing keys for a late node's sake |
+
+The last three changed no digit, even in two new shapes with skewed keys on full links. So the simulation probably never reaches them, and says nothing either way. Each is a few lines, and real processes do [refuse keys for a late node](ambient-lateness.md).
+
+**So the rules were not the slack.** Two of 45 went, for six lines. The rest came from what was written twice: a heap of our own where a library's B-tree does, six ways to walk the keys that are led here, two endings for admitting an item and a page, two surcharges, and a copy of the message that lists busy keys.
+
+| lines, without tests | 0.4 | before | after |
+|---|--:|--:|--:|
+| `admission` | 2,734 | 2,823 | 2,716 |
+| `budget` | 2,571 | 2,571 | 2,560 |
+| `heat` | 2,028 | 2,121 | 2,118 |
+
+Of `admission`'s fall, 16 lines have only moved: the node's level, earlier, and a method that only tests call. In bytes it is still 2% larger than in 0.4. What `heat` has gained is the 107 lines that [ration ranks to routers](routers-lock.md), which decide no request.

@@ -2,7 +2,7 @@ package heat
 
 // A baseline of a few visits is thin: its leeway excuses twice the rate that was counted. Hundreds of keys that heat up slowly all have such baselines,
 // and none is past its own by more than chance. Together they give themselves away. So while they are much of the demand, they rank as if they had none.
-// That makes no key hot. See journal/bugs/f82-keys-with-a-past-in-a-crowd.md.
+// That makes no key hot. See journal/bugs/f82-keys-with-a-past-in-a-crowd.md and journal/slow-crowds-with-pools.md.
 
 const (
 	// A baseline is wholly thin up to thinVisits, and not at all from twice that.
