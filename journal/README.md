@@ -173,6 +173,7 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
 - [promises-checked-a-sixth-time](promises-checked-a-sixth-time.md): 76 promises and 54 scenarios, with the features of 0.3
+- [earlier-verdicts](earlier-verdicts.md): the outside checker on 0.4, promise by promise
 - [retries-and-pages-checked](retries-and-pages-checked.md): the new rules for throttled writes and for pages, on real processes
 - [old-catalogs-and-upgrades-checked](old-catalogs-and-upgrades-checked.md): the catch-up and cluster levels, tried from outside
 - [indexes-events-and-blobs-checked](indexes-events-and-blobs-checked.md): local indexes, announcements, copies and blob files, likewise (H47)

@@ -237,7 +237,7 @@ With tens of thousands of requests a second on keys of one partition, list the k
 
 | run | commit | result |
 |---|---|---|
-| [121 scenarios on real processes](../e2e/promises/VERDICTS.md#at-0872dabc), with an independent checker and 2.8 million attempts | `0872dabc` | None lost data or returned a wrong item. Of the check's 120 detailed promises, 109 held, **8 broke** and 3 went unchecked. Each breach fits a known issue. The cores were about 70% busy, so its verdicts on time are rough. |
+| [121 scenarios on real processes](earlier-verdicts.md#at-0872dabc), with an independent checker and 2.8 million attempts | `0872dabc` | None lost data or returned a wrong item. Of the check's 120 detailed promises, 109 held, **8 broke** and 3 went unchecked. Each breach fits a known issue. The cores were about 70% busy, so its verdicts on time are rough. |
 | [11,325 new seeds of the simulation](promises-and-their-tests.md#the-runs-on-the-way-to-03) | `66448c86` | There was no lost write, wrong item or crash, and at most 105.6% of a budget was admitted. **39 failed**, most for waits or refusals (F9). In 3, an old catalog described a table wrongly (D91). One check of linearizability timed out, and passed when its seed was replayed. |
 | 37 planted bugs | `66448c86` | The simulation caught them all. |
 

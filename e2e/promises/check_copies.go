@@ -75,7 +75,7 @@ func (r *Record) bounds(steps []step, at Span) (least, most int) {
 		switch span := s.span(); {
 		case span.End < at.Start && (at.Start < at.End || !skewed(span)):
 			least = i + 1
-		case span.Start > at.End && !skewed(span):
+		case span.Start >= at.End+time.Millisecond && !skewed(span): // writes are dated in whole milliseconds
 			most = min(most, i)
 		}
 	}

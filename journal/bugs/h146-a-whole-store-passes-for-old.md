@@ -1,6 +1,6 @@
 # H146: a whole store that was put back passed for an old copy
 
-**Found by** whoever ran the checker of the promises after the fixes of `trust-disks`; the history doesn't say whether that was a tester. [Its scenario `damaged`](../../e2e/promises/VERDICTS.md) needed `--accept-old`. That was put down to the rig, and first listed with [H32](h32-the-way-back-during-a-refill.md).
+**Found by** whoever ran the checker of the promises after the fixes of `trust-disks`; the history doesn't say whether that was a tester. [Its scenario `damaged`](../earlier-verdicts.md) needed `--accept-old`. That was put down to the rig, and first listed with [H32](h32-the-way-back-during-a-refill.md).
 
 **How it showed.** Beside a dead peer, a node set its store aside, and the operator put it back whole. `trust-disks --yes` failed, warned that writes would be lost, and asked for `--accept-old`. Nothing was missing.
 
