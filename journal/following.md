@@ -65,13 +65,17 @@ The date was first one second early, to allow for signatures' whole seconds. The
 
 ## Measured
 
-[Two clusters of three nodes, the load and the command](../experiments/following/main.go) shared four busy cores. Items had 900 bytes, and writes went on from before the copy until the cutover. Every run ended equal.
+[Two clusters of three nodes, the load and the command](../experiments/following/main.go) shared four cores of a machine whose load was over 100, so these are noisy. Items had 900 bytes, and writes went on from before the copy until the cutover. Every run that finished ended equal.
 
-| tables | items | writes a second | ready after | lag, median and most | without writes |
+| tables | items | writes a second | ready after | lag once ready, median and most | without writes |
 |--:|--:|--:|--:|--:|--:|
-| 1 | 1,000 | 5,000 | 1.2 s | 94 and 189 ms | 3.0 s |
+| 1 | 1,000 | 5,000 | 1.2 and 1.6 s | 94 and 189 ms; 104 and 267 ms | 3.0 and 3.1 s |
 | 1 | 100,000 | 5,000 | 27 s | 117 and 383 ms | 3.0 s |
-| 300 | 1,000 | 1,000 | 13 s | 83 and 136 ms | 5.8 s |
+| 1 | 400,000 | 0 | 39 s | 57 and 472 ms | 3.3 s |
+| 1 | 400,000 | 5,000 | **not within 220 s** | | |
+| 300 | 1,000 | 1,000 | 13 and 12 s | 83 and 136 ms; 82 and 142 ms | 5.8 and 6.0 s |
+
+Without writes, items were copied at 16,000 to 17,500 a second, under a budget of 20,000. In the run that was cut off, the table took only about 7,000 writes a second in all, and the stream fell up to 14 s behind. Each page waits for the stream, so the scan gave way, to about 2,000 items a second. The cores were probably the limit, but that was not shown.
 
 The last row was first 39 s and 7.3 s. Each table held one of the four turns to scan while it waited for an idle shard's next poll, and settings were changed for 32 tables at once, where it is now 128. The two changes were timed only together.
 
