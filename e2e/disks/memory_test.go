@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -21,13 +23,13 @@ import (
 )
 
 // startReleased runs the program as deploy/release builds it. Without cgo, Pebble's cache is on Go's heap.
-func startReleased(t *testing.T, cacheMiB, partitions int) *torture.Rig {
+func startReleased(t *testing.T, nodes, cacheMiB, partitions int) *torture.Rig {
 	if !Long {
 		t.Skip("it takes gigabytes, so it runs only at full size")
 	}
 	binary := clustertest.Program(t, clustertest.Build{Name: "released", Env: []string{"CGO_ENABLED=0"}})
-	flags := map[cluster.Role][]string{cluster.Node: {"--cache", strconv.Itoa(cacheMiB)}}
-	return Start(t, cluster.Config{Binary: binary, Ceiling: 1_000_000, Flags: flags},
+	flags := map[cluster.Role][]string{cluster.Node: {"--cache", strconv.Itoa(cacheMiB)}, cluster.Control: {"--grace", "1h"}}
+	return Start(t, cluster.Config{Binary: binary, Nodes: nodes, Ceiling: 1_000_000, Flags: flags},
 		client.Table{ReadBudget: 1_000_000, WriteBudget: 1_000_000, Partitions: partitions, Fixed: true})
 }
 
@@ -74,7 +76,7 @@ func wantPeakMemoryUnder(t *testing.T, rig *torture.Rig, mib uint64) {
 func TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache(t *testing.T) {
 	const cacheMiB, itemKiB = 1024, 32
 	const keys = cacheMiB << 10 / itemKiB * 5 / 4
-	rig := startReleased(t, cacheMiB, 1)
+	rig := startReleased(t, 3, cacheMiB, 1)
 	putCompressible(t, rig, keys, itemKiB)
 	for range 3 {
 		callForEach(t, rig, keys, "GetItem", func(key Fields) Fields {
@@ -84,23 +86,40 @@ func TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache(t *testing.T) {
 	wantPeakMemoryUnder(t, rig, 2*cacheMiB)
 }
 
-// Each partition that catches up holds entries in memory, on its leader and on its follower, so their sum must be bounded.
-// It takes minutes, and passes only narrowly (H9).
-func TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache(t *testing.T) {
-	knownbug.OnlyWhenExploring(t)
-	const cacheMiB, partitions = 256, 192
-	const keys = 8 * partitions
-	rig := startReleased(t, cacheMiB, partitions)
+// catchUp has so many nodes lose a zone, which misses 18 MB of updates in each partition, and returns once it has caught up.
+func catchUp(t *testing.T, nodes, cacheMiB, partitions int) *torture.Rig {
+	keys := 8 * partitions
+	rig := startReleased(t, nodes, cacheMiB, partitions)
 	putCompressible(t, rig, keys, 380)
-	away := rig.Machines.Members(cluster.Node)[1]
-	rig.Machines.Down(away)
+	all := rig.Machines.Members(cluster.Node)
+	away := slices.DeleteFunc(slices.Clone(all), func(m *cluster.Member) bool { return m.Zone != all[1].Zone })
+	rig.Machines.Down(away...)
 	for range 6 {
 		callForEach(t, rig, keys, "UpdateItem", func(key Fields) Fields {
 			return Fields{"Key": Fields{"pk": key}, "UpdateExpression": "ADD n :one", "ExpressionAttributeValues": Fields{":one": Fields{"N": "1"}}}
 		})
 	}
-	Check(t, rig.Machines.Up(away))
-	Check(t, rig.Machines.AwaitReady(Patiently(t), away))
+	Check(t, rig.Machines.Up(away...))
+	Check(t, rig.Machines.AwaitReady(Patiently(t), away...))
+	began := time.Now()
 	Check(t, rig.AwaitHealth(Patiently(t)))
-	wantPeakMemoryUnder(t, rig, 3*cacheMiB)
+	t.Logf("it caught up in %v", time.Since(began))
+	return rig
+}
+
+// Each partition that catches up holds entries in memory, on its leader and on its follower, so their sum must be bounded.
+func TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	const cacheMiB = 256
+	wantPeakMemoryUnder(t, catchUp(t, 3, cacheMiB, 192), 3*cacheMiB)
+}
+
+func TestAZoneThatIsTenTimesAsFarBehindCatchesUpInTheSameMemory(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	const cacheMiB, besideCacheMiB = 32, 384
+	for _, partitions := range []int{24, 240} {
+		t.Run(strconv.Itoa(partitions), func(t *testing.T) {
+			wantPeakMemoryUnder(t, catchUp(t, 6, cacheMiB, partitions), cacheMiB+besideCacheMiB)
+		})
+	}
 }
