@@ -417,6 +417,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 | [H680](h680-a-refused-deletion-holds-up-a-backup.md) | in a write-once bucket, an operator's backup waited up to ten minutes for a deletion that was being refused | fixed |
 | [F830](f830-flushes-pile-up-behind-one-compaction.md) | flushes piled up behind one long compaction, and every read grew dearer | fixed |
+| [F831](f831-slow-snapshots-take-the-cache.md) | slow snapshots took a node's whole cache | fixed |
 
 **Found in streams, before their release**
 
