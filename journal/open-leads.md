@@ -56,7 +56,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Usage
 
-- [The ledger](usage.md) was timed with generated data in one process, not with 30,000 real tables or 200 routers. A query of 35 days makes 850 MB of garbage in control, and a key may ask for one after another.
+- [The ledger](usage.md) was timed with generated data in one process, not with 30,000 real tables or 200 routers. The peak was not timed before and after routers began to count units. A query of 35 days makes 850 MB of garbage in control, and a key may ask for one after another.
 - A router that serves on while it reaches no control process is marked as missing for an hour, and later hours only once it returns. If the catalog goes back to a copy from when no router ran, the hours since are marked `size`, though their units are lost too.
 - A write that a client repeats after it was answered is counted twice, as its `ConsumedCapacity` is. No reply says that it is a replay.
 - A team's `history` has only the minutes in which its tables were among the cluster's 20 worst or 20 busiest.

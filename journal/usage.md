@@ -39,6 +39,25 @@ The first idea for a silent router was to mark every hour until it returned. Und
 
 A size is the hour's last measurement and not its largest, and none is taken until every partition has reported. Control knows no sizes just after an election, nor a piece's just after a split.
 
+## What it costs
+
+`go test ./internal/control/usage -v -run xxx -bench . -cpu 1` fills 35 days of 30,000 tables, all busy in every hour, in three folders of one disk. These are two runs on one core of an overloaded machine, with the files in its cache.
+
+| | |
+|---|--:|
+| Each control process's disk | 610 MB |
+| The index, with one router | 24 KB |
+| Opening the ledger after an election | 0.1 ms |
+| A report of all 30,000 tables | 390 KB, and 3 ms to add |
+| A save, with its three copies | 133 to 179 ms |
+| A day by table | 0.11 to 0.12 s |
+| 35 days by table, for each page of 10,000 | 2.7 to 3.1 s |
+| 35 days by tag | 2.4 s |
+| 35 days of one team, or one table | 0.9 to 1.2 s |
+| A page of 10,000 table-hours | 29 to 40 ms |
+
+Before a save, describing 30,000 tables holds the controller for 42 ms in all, and 5.5 ms at most at once (`BenchmarkDescribingTablesForTheLedger`). Charging a call takes 11 to 14 ns on one thread (`BenchmarkCharge`). The peak was not timed before and after.
+
 ## Checked
 
 - `TestSumsAndPeaksAreExactThroughRetriesAndFailovers` loses, repeats and delays reports, and ends terms before and after commits.

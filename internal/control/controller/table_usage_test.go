@@ -48,10 +48,12 @@ func TestATeamsHistoryHasOnlyItsTables(t *testing.T) {
 }
 
 func BenchmarkDescribingTablesForTheLedger(b *testing.B) {
-	w := newWorld(b, 30)
-	for i := range 30_000 {
-		w.must(w.CreateTable(w.clock, w.call(), 0, spec(fmt.Sprint("table", i), 350)))
-		w.commit()
+	w := newWorld(b, 3)
+	model := w.tables.byID[w.activeTable("model", 350).Id]
+	for id := range uint64(30_000) { // creating them would take minutes
+		t := &table{TableRecord: model.CloneVT(), partitions: model.partitions}
+		t.Table.Id, t.Table.Name = id, fmt.Sprint("table", id)
+		w.tables.byID[id], w.tables.byName[t.Table.Name] = t, t
 	}
 	var longest time.Duration
 	for b.Loop() {
