@@ -30,7 +30,7 @@ func date(g *group, commands ...*wire.Command) {
 	for _, cmd := range commands {
 		if partition.NeedsDate(g.replica.State(), cmd) && g.s.host.Level().Allows(level.History) {
 			if dateUs == 0 {
-				dateUs = dateOf(g.s.host, g.applied())
+				dateUs = g.misdatings.leap.hold(g, dateOf(g.s.host, g.applied()))
 			}
 			cmd.LeastUs = dateUs
 		}

@@ -21,6 +21,8 @@ type leadWatch struct {
 	at     time.Duration
 
 	stampUs uint64 // the date that a write would have had then
+
+	leap leapWatch
 }
 
 // watchLeads sorts only the groups that have something to log, since as a rule none has.
@@ -44,9 +46,14 @@ func (w *leadWatch) look(g *group) {
 	round := partition.LatestRound(st.GetHistory().GetShipping())
 	if round != w.round {
 		w.seen, w.round, w.fromUs = nil, round, 0
+		w.leap.accept()
 	}
 	if round == 0 {
+		w.leap = leapWatch{}
 		return
+	}
+	if m := w.leap.look(g); m != nil {
+		w.seen = partition.WithMisdating(w.seen, m)
 	}
 	dateUs := uint64(1)
 	for _, m := range st.Desc.Members {
@@ -84,12 +91,16 @@ func (w *leadWatch) review(g *group) {
 	if w.look(g); len(w.seen) == 0 || !g.leads() || !g.replica.AsLeader().HasRoom(wire.Fullness_EXHAUSTED) {
 		return
 	}
+	proposed := true
 	for _, m := range w.seen {
 		if !slices.ContainsFunc(g.replica.State().History.Shipping.Misdatings, func(logged *wire.Misdating) bool {
 			return logged.FromUs == m.FromUs && logged.ToUs >= m.ToUs && logged.LeadUs >= m.LeadUs
 		}) {
-			g.lead.command(&wire.Command{Kind: &wire.Command_Misdating{Misdating: m.CloneVT()}}, nil) // if it is lost, the next review logs it again
+			proposed = g.lead.command(&wire.Command{Kind: &wire.Command_Misdating{Misdating: m.CloneVT()}}, nil) && proposed // if it is lost, the next review logs it again
 		}
+	}
+	if proposed {
+		w.leap.accept()
 	}
 }
 

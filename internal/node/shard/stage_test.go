@@ -221,6 +221,8 @@ func (a *actor) WallClock(address string) int64 {
 
 func (a *actor) PassedDate(string) int64 { return a.st.now.Milliseconds() }
 
+func (a *actor) Elapsed() time.Duration { return a.st.now }
+
 func (a *actor) Sync(ticket uint64) {
 	if a.ticket = ticket; !a.stuck {
 		a.do(func() { a.disk.Sync(); a.shard.Synced(a.st.now, ticket) })
