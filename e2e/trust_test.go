@@ -35,3 +35,26 @@ func TestTrustDisksFindsEveryNodeWithControlDown(t *testing.T) {
 		t.Errorf("it succeeded, after:\n%s", out)
 	}
 }
+
+// Only nodes know of locks, so a count from those that are left must not pass for the whole cluster's.
+func TestSettleLocksSaysWhichNodesItHasNotSeen(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Controls: 1, Nodes: 3, Routers: 1})
+	nodes := c.Members(cluster.Node)
+	want := func(succeeds bool, says string, unseen bool) {
+		t.Helper()
+		Check(t, workload.Until(Patiently(t), func() error { // it fails while a dead node is thought to be running
+			out, err := exec.CommandContext(t.Context(), nodes[0].Argv[0], "settle-locks", "--secrets", c.Secrets(), c.Members(cluster.Control)[0].Address).CombinedOutput()
+			if (err == nil) != succeeds || !strings.Contains(string(out), says) || strings.Contains(string(out), "was left out") != unseen {
+				return fmt.Errorf("it ended with %v, after: %s", err, out)
+			}
+			return nil
+		}))
+	}
+	want(true, "0 items wait", false)
+	nodes[1].Kill()
+	nodes[2].Kill()
+	want(true, nodes[2].Address, true)
+	nodes[0].Kill()
+	want(false, "no node is running", false)
+}

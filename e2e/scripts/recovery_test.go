@@ -12,6 +12,7 @@ func TestNoRetryTakesEffectAgainAfterARestoreToATime(t *testing.T) {
 
 func TestNoLongerClocksThatWereAheadHideWrites(t *testing.T) {
 	replay(t, "recovery/clocks_that_were_ahead_hide_writes.py")
+	replay(t, "recovery/clocks_leap_before_a_power_cut.py")
 }
 
 // These have found no wrong restore, and e2e/backup checks restores through faults on every run.
@@ -22,5 +23,6 @@ func TestRestoresToATimeHoldForAnOutsideChecker(t *testing.T) {
 	play(t, "recovery/restores_from_spoiled_stores.py")
 	play(t, "recovery/restores_of_a_large_backlog.py")
 	play(t, "recovery/histories_that_part.py")
+	play(t, "recovery/right_clocks_refuse_no_second.py")
 	play(t, "recovery/exports_through_faults.py")
 }

@@ -435,6 +435,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D782](d782-a-csv-import-drops-carriage-returns.md) | an import from CSV dropped carriage returns from strings | fixed |
 | [D860](d860-an-export-goes-by-controls-clock.md) | an export without a time lacked acknowledged writes if a clock was wrong | fixed |
 | [D880](d880-no-restorable-time-until-a-lead-has-passed.md) | after clocks were ahead, a table has no new restorable time until the lead has passed | open |
+| [D881](d881-a-lead-that-nobody-saw-end.md) | if clocks were ahead just before a power cut, restores to the outage lacked writes | fixed |
+| [D882](d882-restore-all-leaves-out-a-table.md) | `restore-all` succeeded without a table that was deleted only later | fixed |
 
 **Tools**
 

@@ -1,7 +1,7 @@
 """Adds point-in-time recovery to rig.records: its calls through boto3, and a check of restored tables against what their writers were told.
 
 --plant=early, late or split spoils a restore on its way to the check."""
-import boto3
+import boto3, struct
 from botocore.config import Config
 from botocore.exceptions import ClientError
 from rig.records import *
@@ -12,6 +12,20 @@ SLACK = .002  # dates are whole milliseconds
 
 
 def date(second): return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(second))
+
+
+def shift_clock(process, seconds):
+    """Does to one of our own children what shiftClock in e2e/promises does, which explains it."""
+    symbols = subprocess.run(["go", "tool", "nm", "-size", BIN], capture_output=True, text=True, check=True).stdout
+    start, size = re.search(r"(\w+) +(\d+) [Tt] time\.now(?:\.abi0)?\n", symbols).groups(); start = int(start, 16)
+    with open(BIN, "rb") as program: program.seek(start - 0x400000); code = bytearray(program.read(int(size)))
+    load_seconds = bytes.fromhex("488b442410"); load, detour = code.index(load_seconds), code.index(bytes.fromhex("48c7c0e4000000"))
+    added = load_seconds + b"\x48\x05" + struct.pack("<i", seconds)
+    code[detour:detour + len(added) + 5] = added + b"\xe9" + struct.pack("<i", load - detour - len(added))
+    code[load:load + 5] = b"\xe9" + struct.pack("<i", detour - load - 5)
+    process.send_signal(signal.SIGSTOP); time.sleep(.1)
+    with open(f"/proc/{process.pid}/mem", "r+b", 0) as memory: memory.seek(start); memory.write(code)
+    process.send_signal(signal.SIGCONT)
 
 
 class Recovery:

@@ -29,10 +29,16 @@ type Reading struct {
 	timed    bool
 }
 
-// Read takes clocks that have all but their UntimedMs, or nil. Timed says that one process has measured all the time since the manifest's.
+// Read takes clocks that have all but their UntimedMs and ResumedMs, or nil. Timed says that one process has measured all the time since the manifest's.
 func Read(m *wire.ShippingManifest, now *wire.NodeClocks, timed bool) Reading {
 	r := Reading{was: m.GetClocks(), now: now.CloneVT(), timed: timed}
-	if r.was == nil || now == nil {
+	if now == nil {
+		return r
+	}
+	if r.now.ResumedMs = r.was.GetResumedMs(); !timed {
+		r.now.ResumedMs = now.ElapsedMs
+	}
+	if r.was == nil {
 		return r
 	}
 	sinceMs, untimedMs := int64(now.ElapsedMs-r.was.ElapsedMs), int64(0)
@@ -123,8 +129,13 @@ func (r Reading) mustWait(shipments []*wire.Shipment) bool {
 // noteShipments takes a round's answers for an open window, before that has moved, and the round's elapsed time.
 func (r Reading) noteShipments(w *wire.RecoveryWindow, shipments []*wire.Shipment, elapsedMs uint64) {
 	sinceUs := 1000 * (max(elapsedMs, r.now.GetElapsedMs()) + cmp.Or(r.now, r.was).GetUntimedMs() - w.ElapsedMs - w.UntimedMs)
-	for _, m := range r.unexcused(shipments) { // clocks can have shown no more seconds than have passed
-		refuse(w, m.FromUs, min(m.ToUs, m.FromUs+sinceUs+wire.MaxLeadUs))
+	for _, m := range r.unexcused(shipments) {
+		shownUs := m.FromUs + sinceUs // clocks can have shown no more seconds than have passed
+		// But across an election, as much may have as they say, unless they come from nowhere near, as from 1970.
+		if r.now.GetResumedMs() > w.ElapsedMs && r.now.LatestUs < m.FromUs+wire.MaxRecoveryDays*dayMs*1000 {
+			shownUs = max(shownUs, r.now.LatestUs)
+		}
+		refuse(w, m.FromUs, min(m.ToUs, shownUs+wire.MaxLeadUs))
 	}
 	for _, s := range shipments {
 		w.LatestUs = max(w.LatestUs, s.ClosedUs)

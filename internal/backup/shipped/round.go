@@ -97,10 +97,12 @@ func (r *Round) Describe(table *wire.Table) {
 	r.entries[table.Id].Table = table
 }
 
-// End is for a table that is to be shipped no more.
-func (r *Round) End(id uint64, why wire.ShippedTable_Ending) {
+// End is for a table that is to be shipped no more. One that was deleted must have been so by the end of the second.
+func (r *Round) End(id uint64, why wire.ShippedTable_Ending, second int64) {
 	if t := r.entries[id]; t != nil {
-		t.Ending = why
+		if t.Ending = why; why == wire.ShippedTable_DELETED {
+			t.GoneAfterS = second
+		}
 		closeWindow(r.next, t)
 	}
 }

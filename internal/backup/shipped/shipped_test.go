@@ -82,7 +82,7 @@ func (c *cluster) round(seconds int64) {
 	}
 	for _, t := range c.last.Tables {
 		if c.tables[t.Table.Id] == nil {
-			r.End(t.Table.Id, wire.ShippedTable_DELETED)
+			r.End(t.Table.Id, wire.ShippedTable_DELETED, 0)
 		}
 	}
 	hold := c.store.NewHold(&wire.ShipRequest{Line: c.last.Line, Round: number, LastRound: c.last.Round})

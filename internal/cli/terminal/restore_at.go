@@ -161,6 +161,8 @@ func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
 		case t.CreationDateTime > float64(at):
 		case t.TurnedOff && t.latest() < at:
 			missing[t.TableName] = fmt.Errorf("its recovery was turned off before %v. Leave it out with --tables, or restore it to an earlier time", at)
+		case t.Ended && t.latest() < at && at <= t.GoneAfter:
+			missing[t.TableName] = fmt.Errorf("it may have been deleted only after %v, but its history ends sooner. Leave it out with --tables, or restore it to an earlier time", at)
 		case t.Ended && t.latest() < at:
 			ended[t.TableName] = true
 		default:
@@ -180,7 +182,7 @@ func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
 	}
 	if names := slices.Sorted(maps.Keys(ended)); len(names) > 0 {
 		plan.answer["LeftOut"] = names
-		fmt.Fprintf(os.Stderr, "These are left out, since their histories end sooner, with their deletion: %s.\n", someOf(names))
+		fmt.Fprintf(os.Stderr, "These are left out, since they had been deleted: %s.\n", someOf(names))
 	}
 	return plan
 }

@@ -21,6 +21,8 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 	staging, lost := table("players", "staging", 50, 9050), table("players", "lost", 50, 300)
 	off := old
 	off.TurnedOff = true
+	outlived := old
+	outlived.GoneAfter = 400
 	for _, c := range []struct {
 		at        second
 		timelines []timeline
@@ -28,6 +30,8 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 	}{
 		{latest, []timeline{players, guilds, old, staging}, "8990 ours [guilds players] lacking []"},
 		{latest, []timeline{players, off}, "9000 ours [players] lacking [old]"},
+		{400, []timeline{players, outlived}, "400 ours [players] lacking [old]"},
+		{401, []timeline{players, outlived}, "401 ours [players] lacking []"},
 		{150, []timeline{players, off}, "150 ours [old players] lacking []"},
 		{latest, []timeline{ended(players), ended(guilds)}, "8990 ours [guilds players] lacking []"},
 		{latest, []timeline{players, table("stuck", "ours", 100, 200)}, "stuck can be restored only up to"},

@@ -23,8 +23,9 @@ type timeline struct {
 	CreationDateTime float64
 	Tags             map[string]string `json:",omitempty"`
 	Windows          []window
-	Ended            bool // the table was deleted, or its recovery was turned off
-	TurnedOff        bool // the latter
+	Ended            bool   // the table was deleted, or its recovery was turned off
+	TurnedOff        bool   // the latter
+	GoneAfter        second `json:",omitempty"` // the last in which a deleted table may have existed
 	Cluster          string
 	Own              bool // that is the cluster which was asked
 }

@@ -55,6 +55,6 @@ package backups
 //   - A name stands for whichever table had it at that time: the cluster's own if it has had one, and otherwise that of the only
 //     other cluster that can restore the time.
 //   - Files are deleted once they are older than the period, both by the date and by the time that control has measured, so a
-//     clock that jumps ahead deletes nothing. A deletion that is refused is tried again every 15 minutes. Nothing is deleted
-//     while a cluster that can write to the store restores to a time.
+//     clock that jumps ahead deletes nothing. A deletion that is refused is tried again every 15 minutes. The files that an
+//     export needs stay, and so do those of a restore by a cluster that can write to the store.
 //   - A copy of a cluster has manifests of its own, and neither deletes what the other needs.

@@ -58,7 +58,8 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 			for _, t := range p.byName[name] {
 				list.Timelines = append(list.Timelines, &wire.Timeline{
 					Table: name, TableId: t.Table.Id, CreatedMs: t.Table.CreatedMs, Tags: t.Table.Tags, Windows: windowsOf(t),
-					Ended: t.Ending != wire.ShippedTable_NOT_ENDED, TurnedOff: t.Ending == wire.ShippedTable_TURNED_OFF, Line: p.manifest.Line, Own: p.own,
+					Ended: t.Ending != wire.ShippedTable_NOT_ENDED, TurnedOff: t.Ending == wire.ShippedTable_TURNED_OFF, GoneAfterS: t.GoneAfterS,
+					Line: p.manifest.Line, Own: p.own,
 				})
 			}
 		}

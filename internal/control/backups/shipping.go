@@ -52,6 +52,7 @@ type Shipper struct {
 	wanted  int       // tables whose recovery is on
 	urgent  map[uint64]bool
 	probes  map[*probe]bool
+	caught  map[uint64]caughtUp // by table
 }
 
 // latestManifest is the last that this term has read or written, and when.
@@ -92,7 +93,7 @@ func (s *Shipper) Manifest() *wire.ShippingManifest {
 
 // NewShipper takes the time between rounds, a clock in Unix milliseconds, and what returns the nodes' clocks, or nil.
 func NewShipper(m *Manager, every time.Duration, date func() int64, clocks func() *wire.NodeClocks) *Shipper {
-	s := &Shipper{m: m, every: every, date: date, clocks: clocks, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}, probes: map[*probe]bool{}}
+	s := &Shipper{m: m, every: every, date: date, clocks: clocks, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}, probes: map[*probe]bool{}, caught: map[uint64]caughtUp{}}
 	if m.Pasts.shipper = s; m.store != nil {
 		s.store = shipped.In(m.store.Archive)
 	}
@@ -218,7 +219,7 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 		edit(r)
 	}
 	for id, why := range ended {
-		r.End(id, why)
+		r.End(id, why, s.goneAfter(id))
 	}
 	for _, t := range asked {
 		planned := make([]shipped.Partition, len(t.Partitions))

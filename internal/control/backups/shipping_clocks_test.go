@@ -17,6 +17,7 @@ type agentClocks struct {
 	mu              sync.Mutex
 	wrongBy, spread time.Duration
 	clockUs         uint64
+	stoppedFor      time.Duration // of the agreed date
 	seen            []*wire.Misdating
 }
 
@@ -31,7 +32,7 @@ func (a *agentClocks) set(wrongBy, spread time.Duration) {
 func (a *agentClocks) read() *wire.NodeClocks {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return &wire.NodeClocks{EarliestUs: a.dateUs(), LatestUs: a.dateUs() + uint64(a.spread.Microseconds()), AgreedMs: time.Now().UnixMilli()}
+	return &wire.NodeClocks{EarliestUs: a.dateUs(), LatestUs: a.dateUs() + uint64(a.spread.Microseconds()), AgreedMs: time.Now().Add(-a.stoppedFor).UnixMilli()}
 }
 
 // stamp dates a write, and notes a lead as a shard does.
@@ -156,6 +157,15 @@ func TestNoLeadOfTheClocksMakesARestoreWrong(t *testing.T) {
 			s.pass(2*minute, 0, 0)
 			s.want(true, before, after)
 		})
+	})
+	tellClockStory(t, "put right just before a power cut", 0, func(s *clockStory) {
+		s.elect(func() {
+			s.pass(5*minute, 0, 0)
+			s.pass(5*minute+10*time.Second, 3*minute, 0)
+		})
+		s.pass(10*minute, 0, 0)
+		s.agent.clocks.stoppedFor = 10 * minute
+		s.elect(func() { s.pass(2*minute, 0, 0) })
 	})
 	tellClockStory(t, "put right while the store is down", 0, func(s *clockStory) {
 		s.elect(func() {

@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/backup/shipped"
 	"heatsink/internal/backup/shipped/shippedtest"
+	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
@@ -105,4 +106,30 @@ func TestAnExportWaitsOutAShortLeadAndFailsInALongOne(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestADeletedTablesTimelineSaysUntilWhenItMayHaveExisted(t *testing.T) {
+	for _, outage := range []time.Duration{0, 10 * minute} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newShippingCluster(t)
+			c.shipping(time.Minute, func(s *Shipper) {
+				time.Sleep(5 * minute)
+				s.CatchUp(t.Context(), "players") // for a deletion that is refused
+				c.agent.down.Store(outage > 0)
+				time.Sleep(outage + 10500*time.Millisecond)
+				s.CatchUp(t.Context(), "players")
+				c.check(s.m.decide(t.Context(), func(state *controller.Controller, now time.Duration) error {
+					_, err := state.DeleteTable(now, c.origin().Call, "players")
+					return err
+				}))
+				deleted := time.Now().Unix()
+				time.Sleep(2 * minute)
+				list, err := s.m.Pasts.ListTimelines(t.Context(), &wire.TimelinesRequest{OnlyOwn: true})
+				c.check(err)
+				if l := list.Timelines[0]; l.GoneAfterS < deleted || l.GoneAfterS > deleted+60 || (l.GoneAfterS > l.Windows[0].LastS) != (outage > 0) {
+					t.Errorf("after an outage of %v it was deleted in second %d, and its timeline is %v", outage, deleted, l)
+				}
+			})
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -62,7 +63,7 @@ func (s *Shipper) prune(ctx context.Context) {
 	}
 }
 
-// pruneOnce keeps, for each restore, the round in which it first saw it.
+// pruneOnce keeps, for each restore and export, the round in which it first saw it.
 func (s *Shipper) pruneOnce(ctx context.Context, sweeper *shipped.Sweeper, aged, latest *wire.ShippingManifest, begun map[archive.Restore]uint64) error {
 	jobs, err := s.m.jobs(ctx) // its commit also shows that any successor will begin from these manifests, or later ones
 	if err != nil {
@@ -73,8 +74,15 @@ func (s *Shipper) pruneOnce(ctx context.Context, sweeper *shipped.Sweeper, aged,
 	undeleted := s.store.DeleteManifests(ctx, latest.Line)
 	restores, err := s.m.liveRestores(ctx, func(r archive.Restore) bool { return shipped.IsBase(r.Backup) })
 	for _, job := range jobs {
-		if shipped.IsBase(job.Backup.Id) {
-			restores = append(restores, archive.Restore{Backup: job.Backup.Id, Job: job.Id})
+		base := job.Backup
+		if job.Stage == wire.BackupJob_EXPORTING { // which notes its base in the store, and needs nothing until it has
+			base = new(wire.Backup)
+			if unnoted := s.m.store.Note(ctx, job.Backup.Id, baseNote, base); !errors.Is(unnoted, fs.ErrNotExist) {
+				err = cmp.Or(err, unnoted)
+			}
+		}
+		if shipped.IsBase(base.Id) {
+			restores = append(restores, archive.Restore{Backup: base.Id, Job: job.Id})
 		}
 	}
 	maps.DeleteFunc(begun, func(r archive.Restore, _ uint64) bool { return !slices.Contains(restores, r) })
@@ -83,8 +91,7 @@ func (s *Shipper) pruneOnce(ctx context.Context, sweeper *shipped.Sweeper, aged,
 		begun[r] = cmp.Or(begun[r], s.Manifest().Round)
 		readers = append(readers, shipped.Reader{Base: r.Backup, Round: begun[r]})
 	}
-	exporting := slices.ContainsFunc(jobs, func(job *wire.BackupJob) bool { return job.Stage == wire.BackupJob_EXPORTING }) // its job names no base
-	if err == nil && aged != nil && !exporting {
+	if err == nil && aged != nil {
 		var swept []shipped.Edit
 		swept, err = sweeper.Sweep(ctx, aged, readers...)
 		s.edits.add(swept)

@@ -137,8 +137,12 @@ func TestTheLagStaysWithinARoundAndShowsWhatHoldsItUp(t *testing.T) {
 	})
 }
 
+func TestPruningSparesJustWhatAnotherClustersRestoreNeeds(t *testing.T) { pruneBesideAReader(t, false) }
+
+func TestPruningSparesJustWhatAStuckExportNeeds(t *testing.T) { pruneBesideAReader(t, true) }
+
 // The rounds are further apart than control allows, so that days pass quickly.
-func TestPruningSparesJustWhatAnotherClustersRestoreNeeds(t *testing.T) {
+func pruneBesideAReader(t *testing.T, export bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newShippingCluster(t)
 		c.shipping(5*time.Minute, func(s *Shipper) {
@@ -155,12 +159,17 @@ func TestPruningSparesJustWhatAnotherClustersRestoreNeeds(t *testing.T) {
 				}
 				return errors.Join(err, unread)
 			}
+			if c.agent.exportsHang.Store(true); export {
+				c.startExport(s, second)
+			}
 			var later *wire.StoredPart
 			for end := time.Now().Add(40 * time.Hour); time.Now().Before(end); time.Sleep(markEvery) {
 				if time.Until(end) > 34*time.Hour {
 					later = shipped.OpenWindow(s.Manifest().Tables[0]).Last
 				}
-				c.check(c.store.Announce(ctx, archive.Restore{Backup: base.Id, Job: 1}))
+				if !export {
+					c.check(c.store.Announce(ctx, archive.Restore{Backup: base.Id, Job: 1}))
+				}
 			}
 			if windows := shipped.Windows(s.Manifest().Tables[0]); windows[0].Contains(second) || restore() != nil {
 				t.Fatalf("the window is %v, and a restore to %d finds: %v", windows, second, restore())
@@ -168,7 +177,8 @@ func TestPruningSparesJustWhatAnotherClustersRestoreNeeds(t *testing.T) {
 			if _, err := store.Link(ctx, later); !errors.Is(err, archive.ErrDamaged) {
 				t.Errorf("a later round's files are still there: %v", err)
 			}
-			time.Sleep(4 * time.Hour) // that cluster has died
+			c.agent.exportsHang.Store(false)
+			time.Sleep(4 * time.Hour) // that cluster has died, or the export has ended
 			if err := restore(); !errors.Is(err, archive.ErrDamaged) {
 				t.Errorf("the files are still there: %v", err)
 			}

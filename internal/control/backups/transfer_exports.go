@@ -26,6 +26,9 @@ import (
 // segmentsInPart is about 256 MiB of items. Each part reads all the changes to its partitions, and a failure costs it whole.
 const segmentsInPart = 4
 
+// baseNote names the note from which pruning too learns what an export needs.
+const baseNote = "base"
+
 // prepareExport returns what begins the export. Its time may be too recent to be restored, and the job then waits.
 func (ts *Transfers) prepareExport(ctx context.Context, call uint64, by string, t *wire.Transfer) (func(*controller.Controller, time.Duration) error, error) {
 	shipper, probed, foundUs := ts.m.Pasts.shipper, uint64(0), uint64(0)
@@ -125,7 +128,7 @@ func (ts *Transfers) writeExport(ctx context.Context, job *wire.BackupJob, t *wi
 		return err
 	}
 	// The base is noted, since a later one would cut the table into other parts.
-	base, err := noted(ctx, ts.m.store, t.Id, "base", func() (*wire.Backup, error) { return ts.awaitBase(ctx, job) })
+	base, err := noted(ctx, ts.m.store, t.Id, baseNote, func() (*wire.Backup, error) { return ts.awaitBase(ctx, job) })
 	if err != nil {
 		return err
 	}

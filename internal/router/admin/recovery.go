@@ -124,7 +124,8 @@ func (r recoveryCalls) timelines(ctx context.Context, wanted *wire.TimelinesRequ
 		}
 		timelines = append(timelines, object{
 			"TableName": t.Table, "TableId": request.TableID(t.TableId), "CreationDateTime": epochSeconds(t.CreatedMs),
-			"Tags": t.Tags, "Windows": windows, "Ended": t.Ended, "TurnedOff": t.TurnedOff, "Cluster": keyspace.Format(t.Line), "Own": t.Own,
+			"Tags": t.Tags, "Windows": windows, "Ended": t.Ended, "TurnedOff": t.TurnedOff, "GoneAfter": t.GoneAfterS,
+			"Cluster": keyspace.Format(t.Line), "Own": t.Own,
 		})
 	}
 	return object{"Timelines": timelines, "More": list.GetMore()}, err

@@ -3261,6 +3261,7 @@ type Timeline struct {
 	Tags          map[string]string      `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the latest
 	Ended         bool                   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`                                                                        // the table was deleted, or its recovery was turned off
 	TurnedOff     bool                   `protobuf:"varint,20,opt,name=turned_off,json=turnedOff,proto3" json:"turned_off,omitempty"`                                              // the latter, and the table is not known to have been deleted since
+	GoneAfterS    int64                  `protobuf:"varint,21,opt,name=gone_after_s,json=goneAfterS,proto3" json:"gone_after_s,omitempty"`                                         // as in ShippedTable
 	Line          uint64                 `protobuf:"fixed64,7,opt,name=line,proto3" json:"line,omitempty"`                                                                         // of the cluster that had it
 	Own           bool                   `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`                                                                            // which is this one
 	unknownFields protoimpl.UnknownFields
@@ -3344,6 +3345,13 @@ func (x *Timeline) GetTurnedOff() bool {
 		return x.TurnedOff
 	}
 	return false
+}
+
+func (x *Timeline) GetGoneAfterS() int64 {
+	if x != nil {
+		return x.GoneAfterS
+	}
+	return 0
 }
 
 func (x *Timeline) GetLine() uint64 {
@@ -5226,7 +5234,7 @@ const file_control_proto_rawDesc = "" +
 	"\btable_id\x18\x05 \x01(\x06R\atableId\x124\n" +
 	"\tlast_link\x18\x06 \x01(\v2\x17.heatsink.v1.StoredPartR\blastLink\x12\x1d\n" +
 	"\n" +
-	"after_link\x18\a \x01(\x04R\tafterLink\"\x95\x03\n" +
+	"after_link\x18\a \x01(\x04R\tafterLink\"\xb7\x03\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x06R\atableId\x126\n" +
@@ -5236,7 +5244,9 @@ const file_control_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x03(\v2\x1f.heatsink.v1.Timeline.TagsEntryR\x04tags\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x1d\n" +
 	"\n" +
-	"turned_off\x18\x14 \x01(\bR\tturnedOff\x12\x12\n" +
+	"turned_off\x18\x14 \x01(\bR\tturnedOff\x12 \n" +
+	"\fgone_after_s\x18\x15 \x01(\x03R\n" +
+	"goneAfterS\x12\x12\n" +
 	"\x04line\x18\a \x01(\x06R\x04line\x12\x10\n" +
 	"\x03own\x18\b \x01(\bR\x03own\x1a8\n" +
 	"\x06Window\x12\x17\n" +

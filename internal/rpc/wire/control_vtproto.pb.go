@@ -982,6 +982,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.CreatedMs = m.CreatedMs
 	r.Ended = m.Ended
 	r.TurnedOff = m.TurnedOff
+	r.GoneAfterS = m.GoneAfterS
 	r.Line = m.Line
 	r.Own = m.Own
 	if rhs := m.Windows; rhs != nil {
@@ -2997,6 +2998,9 @@ func (this *Timeline) EqualVT(that *Timeline) bool {
 		return false
 	}
 	if this.TurnedOff != that.TurnedOff {
+		return false
+	}
+	if this.GoneAfterS != that.GoneAfterS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6704,6 +6708,13 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GoneAfterS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneAfterS))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.TurnedOff {
 		i--
 		if m.TurnedOff {
@@ -9450,6 +9461,9 @@ func (m *Timeline) SizeVT() (n int) {
 	}
 	if m.TurnedOff {
 		n += 3
+	}
+	if m.GoneAfterS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneAfterS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17750,6 +17764,25 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TurnedOff = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoneAfterS", wireType)
+			}
+			m.GoneAfterS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GoneAfterS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -190,6 +190,7 @@ type NodeClocks struct {
 	ElapsedMs     uint64                 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // the manifest's, at that moment
 	AgreedMs      int64                  `protobuf:"varint,4,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`    // see clock.Tally.Agreed. It times the stretches in which no control process was elected
 	UntimedMs     uint64                 `protobuf:"varint,5,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"` // the sum of those, which elapsed_ms lacks
+	ResumedMs     uint64                 `protobuf:"varint,6,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumed_ms,omitempty"` // elapsed_ms after the latest of those. Nothing times one in which every machine has rebooted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +256,13 @@ func (x *NodeClocks) GetAgreedMs() int64 {
 func (x *NodeClocks) GetUntimedMs() uint64 {
 	if x != nil {
 		return x.UntimedMs
+	}
+	return 0
+}
+
+func (x *NodeClocks) GetResumedMs() uint64 {
+	if x != nil {
+		return x.ResumedMs
 	}
 	return 0
 }
@@ -330,10 +338,11 @@ func (x *Ancestor) GetPruned() map[uint32]uint64 {
 
 // A ShippedTable is what the store has of one table.
 type ShippedTable struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Table   *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`     // its latest description while it was shipped
-	Windows []*RecoveryWindow      `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"` // oldest first. Only the last can be open
-	Ending  ShippedTable_Ending    `protobuf:"varint,3,opt,name=ending,proto3,enum=heatsink.v1.ShippedTable_Ending" json:"ending,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Table      *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`     // its latest description while it was shipped
+	Windows    []*RecoveryWindow      `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"` // oldest first. Only the last can be open
+	Ending     ShippedTable_Ending    `protobuf:"varint,3,opt,name=ending,proto3,enum=heatsink.v1.ShippedTable_Ending" json:"ending,omitempty"`
+	GoneAfterS int64                  `protobuf:"varint,10,opt,name=gone_after_s,json=goneAfterS,proto3" json:"gone_after_s,omitempty"` // if it was deleted: the last second in which it may have existed. Its windows may end long before
 	// The rest is for whoever ships the next round.
 	Cursors       []*ShippingCursor `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                                // of all hashes, in order, if the last window is open
 	PendingUs     uint64            `protobuf:"varint,5,opt,name=pending_us,json=pendingUs,proto3" json:"pending_us,omitempty"`          // is restorable once a later round has shipped all that the table has
@@ -394,6 +403,13 @@ func (x *ShippedTable) GetEnding() ShippedTable_Ending {
 		return x.Ending
 	}
 	return ShippedTable_NOT_ENDED
+}
+
+func (x *ShippedTable) GetGoneAfterS() int64 {
+	if x != nil {
+		return x.GoneAfterS
+	}
+	return 0
 }
 
 func (x *ShippedTable) GetCursors() []*ShippingCursor {
@@ -953,7 +969,7 @@ const file_shipped_proto_rawDesc = "" +
 	"\x06clocks\x18\t \x01(\v2\x17.heatsink.v1.NodeClocksR\x06clocks\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc4\x01\n" +
 	"\n" +
 	"NodeClocks\x12\x1f\n" +
 	"\vearliest_us\x18\x01 \x01(\x04R\n" +
@@ -963,7 +979,9 @@ const file_shipped_proto_rawDesc = "" +
 	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\x12\x1b\n" +
 	"\tagreed_ms\x18\x04 \x01(\x03R\bagreedMs\x12\x1d\n" +
 	"\n" +
-	"untimed_ms\x18\x05 \x01(\x04R\tuntimedMs\"\xc9\x01\n" +
+	"untimed_ms\x18\x05 \x01(\x04R\tuntimedMs\x12\x1d\n" +
+	"\n" +
+	"resumed_ms\x18\x06 \x01(\x04R\tresumedMs\"\xc9\x01\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -972,11 +990,14 @@ const file_shipped_proto_rawDesc = "" +
 	"\x06pruned\x18\x04 \x03(\v2!.heatsink.v1.Ancestor.PrunedEntryR\x06pruned\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x03\n" +
 	"\fShippedTable\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x125\n" +
 	"\awindows\x18\x02 \x03(\v2\x1b.heatsink.v1.RecoveryWindowR\awindows\x128\n" +
-	"\x06ending\x18\x03 \x01(\x0e2 .heatsink.v1.ShippedTable.EndingR\x06ending\x125\n" +
+	"\x06ending\x18\x03 \x01(\x0e2 .heatsink.v1.ShippedTable.EndingR\x06ending\x12 \n" +
+	"\fgone_after_s\x18\n" +
+	" \x01(\x03R\n" +
+	"goneAfterS\x125\n" +
 	"\acursors\x18\x04 \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x12\x1d\n" +
 	"\n" +
 	"pending_us\x18\x05 \x01(\x04R\tpendingUs\x12#\n" +

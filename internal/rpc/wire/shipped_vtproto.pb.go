@@ -77,6 +77,7 @@ func (m *NodeClocks) CloneVT() *NodeClocks {
 	r.ElapsedMs = m.ElapsedMs
 	r.AgreedMs = m.AgreedMs
 	r.UntimedMs = m.UntimedMs
+	r.ResumedMs = m.ResumedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -121,6 +122,7 @@ func (m *ShippedTable) CloneVT() *ShippedTable {
 	r := new(ShippedTable)
 	r.Table = m.Table.CloneVT()
 	r.Ending = m.Ending
+	r.GoneAfterS = m.GoneAfterS
 	r.PendingUs = m.PendingUs
 	r.UnbasedBytes = m.UnbasedBytes
 	r.Making = m.Making
@@ -406,6 +408,9 @@ func (this *NodeClocks) EqualVT(that *NodeClocks) bool {
 	if this.UntimedMs != that.UntimedMs {
 		return false
 	}
+	if this.ResumedMs != that.ResumedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -512,6 +517,9 @@ func (this *ShippedTable) EqualVT(that *ShippedTable) bool {
 		return false
 	}
 	if this.Behind != that.Behind {
+		return false
+	}
+	if this.GoneAfterS != that.GoneAfterS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -906,6 +914,11 @@ func (m *NodeClocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.UntimedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedMs))
 		i--
@@ -1027,6 +1040,11 @@ func (m *ShippedTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GoneAfterS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneAfterS))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Behind {
 		i--
@@ -1644,6 +1662,9 @@ func (m *NodeClocks) SizeVT() (n int) {
 	if m.UntimedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntimedMs))
 	}
+	if m.ResumedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1715,6 +1736,9 @@ func (m *ShippedTable) SizeVT() (n int) {
 	}
 	if m.Behind {
 		n += 2
+	}
+	if m.GoneAfterS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GoneAfterS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2383,6 +2407,25 @@ func (m *NodeClocks) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedMs", wireType)
+			}
+			m.ResumedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2864,6 +2907,25 @@ func (m *ShippedTable) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Behind = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoneAfterS", wireType)
+			}
+			m.GoneAfterS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GoneAfterS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
