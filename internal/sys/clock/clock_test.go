@@ -169,3 +169,15 @@ func TestTheSpanOfTheClocksIgnoresOneWildOneAndOneLateReport(t *testing.T) {
 		}
 	}
 }
+
+func TestVotesThatLieUnreadAgainAndAgainDoNotLowerTheSpan(t *testing.T) {
+	var p Poll
+	start := time.Unix(1e9, 0)
+	for i := range time.Duration(4) {
+		now := Instant{Mono: i * 4 * time.Second, Wall: start.Add(i * 4 * time.Second)}
+		p.Vote(now, "node", now.Wall.Add(-min(i, 1)*3900*time.Millisecond).UnixMilli())
+		if _, latest, _ := p.Span(now); !latest.Equal(now.Wall) {
+			t.Errorf("after %d pauses it is %v slow", i, now.Wall.Sub(latest))
+		}
+	}
+}

@@ -35,19 +35,23 @@ func (p *Poll) Vote(now Instant, node string, wallMs int64) {
 		p.firm = map[string]firmVote{}
 	}
 	vote, last := sample{time.UnixMilli(wallMs), now}, p.firm[node]
-	fell := last.carriedTo(now).Sub(vote.said) > smallestJump && !last.said.IsZero()
-	if fell && last.fellAt == nil {
+	fall := last.carriedTo(now).Sub(vote.said)
+	fell := fall > smallestJump && !last.said.IsZero()
+	if fell && (last.fellAt == nil || fall < now.Mono-last.latest) {
 		last.fellAt = &now
 	} else if !fell || now.Mono-last.fellAt.Mono >= smallestJump/2 {
 		last = firmVote{sample: vote}
 	}
+	last.latest = now.Mono
 	p.firm[node] = last
 }
 
 // A firmVote falls only once a later vote bears that out. One that has lain unread, as through a pause, looks like a clock that was put back.
+// So one that ends a silence longer than its fall bears nothing out.
 type firmVote struct {
 	sample
 	fellAt *Instant
+	latest time.Duration // when its node last voted
 }
 
 // Span returns the earliest and the latest date that a majority of any three nodes can show: it leaves out the one furthest on either side.
