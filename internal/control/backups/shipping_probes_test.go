@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 
 	"heatsink/internal/backup/shipped"
-	"heatsink/internal/backup/shipped/shippedtest"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
@@ -25,7 +24,6 @@ func (a *shippingAgent) WriteFiles(ctx context.Context, _ *wire.WriteFilesReques
 // startExport takes its time, or zero.
 func (c shippingCluster) startExport(s *Shipper, at int64) *wire.Transfer {
 	c.Helper()
-	s.m.Transfers.Use(Places{"out": {Bucket: new(shippedtest.Memory)}}, s.date)
 	t, err := s.m.Transfers.Start(c.Context(), c.origin(), &wire.TransferRequest{Transfer: &wire.Transfer{Table: "players", Bucket: "out", AtS: at}})
 	c.check(err)
 	return t
