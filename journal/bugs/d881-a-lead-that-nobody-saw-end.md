@@ -16,4 +16,4 @@ There were two causes.
 
 **What no process can see.** If one starts with its clock ahead, it sees no leap. And if clocks stay ahead for rounds, until a power cut that outlasts the lead, they are never seen to be wrong. Writes then keep the dates that those clocks gave them.
 
-**Tests.** `TestNoWriteIsDatedBeyondALeapOfTheClocksUntilTheLogHasThat`, `TestNeitherLateReportsNorOneWrongClockPassForALeap`, a story in `TestNoLeadOfTheClocksMakesARestoreWrong`, and the script. `right_clocks_refuse_no_second.py` pauses, starves and restarts nodes and control, 15 times, and wants one unbroken window. It found 4 s refused while control ran for only 50 ms in every 4 s: one stale report had borne out another as a fall of the clocks. Now a report that ends a silence longer than its fall bears nothing out.
+**Tests.** `TestNoWriteIsDatedBeyondALeapOfTheClocksUntilTheLogHasThat`, `TestNeitherLateReportsNorOneWrongClockPassForALeap`, a story in `TestNoLeadOfTheClocksMakesARestoreWrong`, and the script.

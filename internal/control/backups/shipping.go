@@ -27,6 +27,9 @@ import (
 // passes is how often a round asks for the hashes that have no answer, so that a failover or a split doesn't cost a table its round.
 const passes = 3
 
+// clocksPatience outlasts two of a node's reports.
+const clocksPatience = 3 * time.Second
+
 // A Shipper has tables' histories shipped to the store in rounds, for one term of the elected control process. Package shipped
 // decides what a round asks and what it achieves. Bases (shipping_bases.go) and pruning (shipping_prune.go) go on beside the rounds.
 type Shipper struct {
@@ -233,6 +236,10 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 	trouble := s.cover(ctx, r, &wire.ShipRequest{Url: s.m.store.url, Line: line, Round: number, LastRound: last.Round}, partitions)
 	for _, p := range probes {
 		p.take(r)
+	}
+	// After a pause or an election the nodes report in a moment. Without their clocks, the next round would take this one's timestamps for a lead.
+	for left := clocksPatience; left > 0 && last.Clocks != nil && s.clocks() == nil && wait.For(ctx, firstPause); {
+		left -= firstPause
 	}
 	clocks, timed := s.readClocks(last.ElapsedMs, s.checked), s.manifest.Load().timed
 	r.ReadClocks(clocks, timed)

@@ -17,6 +17,7 @@ type agentClocks struct {
 	mu              sync.Mutex
 	wrongBy, spread time.Duration
 	clockUs         uint64
+	unheard         bool          // by control
 	stoppedFor      time.Duration // of the agreed date
 	seen            []*wire.Misdating
 }
@@ -32,6 +33,9 @@ func (a *agentClocks) set(wrongBy, spread time.Duration) {
 func (a *agentClocks) read() *wire.NodeClocks {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.unheard {
+		return nil
+	}
 	return &wire.NodeClocks{EarliestUs: a.dateUs(), LatestUs: a.dateUs() + uint64(a.spread.Microseconds()), AgreedMs: time.Now().Add(-a.stoppedFor).UnixMilli()}
 }
 
@@ -261,4 +265,30 @@ func TestSecondsAreRestorableSoonAfterALargeLead(t *testing.T) {
 			s.want(true, soon)
 		})
 	})
+}
+
+// goUnheard has control miss most nodes' reports from just before a round, while their clocks are right.
+func goUnheard(t *testing.T, d time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &clockStory{shippingCluster: newShippingCluster(t), first: time.Now().Unix()}
+		s.elect(func() {
+			before := s.pass(5*minute-time.Second, 0, 0) - 20
+			for _, unheard := range []bool{true, false} {
+				s.agent.clocks.mu.Lock()
+				s.agent.clocks.unheard = unheard
+				s.agent.clocks.mu.Unlock()
+				s.pass(d, 0, 0)
+			}
+			s.pass(2*minute, 0, 0)
+			s.want(true, before)
+		})
+	})
+}
+
+func TestARoundWaitsAMomentForTheNodesClocks(t *testing.T) { goUnheard(t, 3*time.Second) }
+
+func TestNoSecondIsRefusedThoughMostNodesGoUnheardForARound(t *testing.T) {
+	if !knownbug.Fails(t, "D883", "should be restorable: true") {
+		goUnheard(t, 30*time.Second)
+	}
 }

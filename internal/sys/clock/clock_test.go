@@ -159,12 +159,12 @@ func TestDatesFollowTheHoldersClockUnlessThatIsWrong(t *testing.T) {
 
 func TestTheSpanOfTheClocksIgnoresOneWildOneAndOneLateReport(t *testing.T) {
 	p, start := Poll{Voters: 5}, time.Unix(1_800_000_000, 0)
-	for i, round := range []struct{ off, earliest, latest time.Duration }{{0, 0, 2 * time.Minute}, {-time.Hour, 0, 2 * time.Minute}, {-time.Hour, -time.Hour, -58 * time.Minute}} {
+	for i, round := range []struct{ off, earliest, latest time.Duration }{{off: -time.Minute}, {0, 0, 2 * time.Minute}, {-time.Hour, 0, 2 * time.Minute}, {-time.Hour, -time.Hour, -58 * time.Minute}} {
 		now := Instant{start.Add(time.Duration(i) * time.Second), time.Duration(i) * time.Second}
 		for node, off := range map[string]time.Duration{"a": -9 * time.Hour, "b": 0, "c": 0, "d": 2 * time.Minute, "e": 9 * time.Hour} {
 			p.Vote(now, node, now.Wall.Add(off+round.off).UnixMilli())
 		}
-		if earliest, latest, known := p.Span(now); !known || earliest.Sub(now.Wall) != round.earliest || latest.Sub(now.Wall) != round.latest {
+		if earliest, latest, known := p.Span(now); known != (i > 0) || known && (earliest.Sub(now.Wall) != round.earliest || latest.Sub(now.Wall) != round.latest) {
 			t.Errorf("after %d reports, the span is from %v to %v", i+1, earliest.Sub(now.Wall), latest.Sub(now.Wall))
 		}
 	}
@@ -173,6 +173,7 @@ func TestTheSpanOfTheClocksIgnoresOneWildOneAndOneLateReport(t *testing.T) {
 func TestVotesThatLieUnreadAgainAndAgainDoNotLowerTheSpan(t *testing.T) {
 	var p Poll
 	start := time.Unix(1e9, 0)
+	p.Vote(Instant{Mono: -time.Second, Wall: start.Add(-time.Second)}, "node", start.UnixMilli()-1000)
 	for i := range time.Duration(4) {
 		now := Instant{Mono: i * 4 * time.Second, Wall: start.Add(i * 4 * time.Second)}
 		p.Vote(now, "node", now.Wall.Add(-min(i, 1)*3900*time.Millisecond).UnixMilli())

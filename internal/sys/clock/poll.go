@@ -35,14 +35,16 @@ func (p *Poll) Vote(now Instant, node string, wallMs int64) {
 		p.firm = map[string]firmVote{}
 	}
 	vote, last := sample{time.UnixMilli(wallMs), now}, p.firm[node]
-	fall := last.carriedTo(now).Sub(vote.said)
-	fell := fall > smallestJump && !last.said.IsZero()
-	if fell && (last.fellAt == nil || fall < now.Mono-last.latest) {
+	if last.said.IsZero() {
+		last = firmVote{sample: vote, first: now.Mono, latest: now.Mono}
+	}
+	fall, silence := last.carriedTo(now).Sub(vote.said), now.Mono-last.latest
+	if fell := fall > smallestJump; fell && (last.fellAt == nil || fall < silence) {
 		last.fellAt = &now
 	} else if !fell || now.Mono-last.fellAt.Mono >= smallestJump/2 {
-		last = firmVote{sample: vote}
+		last.sample, last.fellAt = vote, nil
 	}
-	last.latest = now.Mono
+	last.latest, last.counts = now.Mono, last.counts || now.Mono-last.first >= smallestJump/2 && silence < 2*smallestJump
 	p.firm[node] = last
 }
 
@@ -50,8 +52,9 @@ func (p *Poll) Vote(now Instant, node string, wallMs int64) {
 // So one that ends a silence longer than its fall bears nothing out.
 type firmVote struct {
 	sample
-	fellAt *Instant
-	latest time.Duration // when its node last voted
+	fellAt        *Instant
+	first, latest time.Duration // when its node voted
+	counts        bool          // the first may have lain unread too, so a later one must have come without a silence
 }
 
 // Span returns the earliest and the latest date that a majority of any three nodes can show: it leaves out the one furthest on either side.
@@ -60,7 +63,7 @@ func (p *Poll) Span(now Instant) (earliest, latest time.Time, known bool) {
 	p.votes.dates(now)
 	var dates []time.Time
 	for node, vote := range p.firm {
-		if _, live := p.votes[node]; live {
+		if _, live := p.votes[node]; live && vote.counts {
 			dates = append(dates, vote.carriedTo(now))
 		} else if now.Mono-vote.heard.Mono > time.Hour {
 			delete(p.firm, node)
