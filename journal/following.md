@@ -84,5 +84,4 @@ The last row was first 39 s and 7.3 s. Each table held one of the four turns to 
 - Nothing has met DynamoDB, or a real distance. A shard is read a page at a time, so at 70 ms it can follow about 7,000 records of 1 KB a second with both images.
 - Each idle shard is polled twice a second, and each table's settings are read once a minute. That suits hundreds of tables, and not 30,000.
 - A cutover from DynamoDB can't see a writer that is silent for 2 s and then writes again. Only its access policy can stop that one.
-- Nothing notices that the standby itself has been salvaged.
 - Lower budgets, a new billing mode, and indexes or tags that the source drops are not followed.

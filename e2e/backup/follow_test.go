@@ -210,12 +210,16 @@ func TestTablesInUseAreMovedThroughKillsAndEndEqual(t *testing.T) {
 	to.follow(from, from.address()).says("scores: ready, and verified: 0 items differed", "3 of 3 tables are ready").kill()
 	to.fails("ServiceUnavailable")(nil, to.pay("scores", "too early", once))
 	to.follow(from, from.address(), "--cutover", "--checkpoint", "elsewhere").ends(false, "has no checkpoint")
-	last := to.follow(from, from.address(), "--verify").says("scores: ready, and verified: 0 items differed")
+	last := to.follow(from, from.address(), "--verify")
+	for _, table := range tables {
+		last.says(table + ": ready, and verified: 0 items differed")
+	}
 
 	stop()
 	to.follow(from, from.address(), "--cutover").ends(true, "All 3 tables have caught up")
 	last.ends(false, "taken the table over")
 	endWatch()
+	to.follow(from, from.address(), "--cutover").ends(true, "have caught up")
 	from.fails("ServiceUnavailable")(nil, from.pay("scores", "overlooked", once))
 	for _, table := range tables {
 		sameItems(t, to.scan(table), from.scan(table))
@@ -226,7 +230,7 @@ func TestTablesInUseAreMovedThroughKillsAndEndEqual(t *testing.T) {
 		}
 	}
 	check(t, to.trade(to.ctx))
-	to.follow(from, from.address(), "--cutover").ends(true, "have caught up")
+	to.follow(from, from.address(), "--cutover").ends(false, "has been reopened")
 	to.follow(from, from.address()).ends(false, "cut over already")
 }
 
@@ -276,7 +280,9 @@ func (s site) setCount(table, player string, n int64) {
 
 func TestNeitherAnEarlierRunNorARetryFromTheSourceWritesAfterACutover(t *testing.T) {
 	t.Parallel()
-	from, to := twoSites(t)
+	_, there := inFolder(t)
+	_, here := inFolder(t)
+	from, to := start(t, there), start(t, here)
 	from.createTable("scores", 2)
 	from.setStream("scores", types.StreamViewTypeNewImage)
 	door := to.door()
@@ -313,6 +319,15 @@ func TestNeitherAnEarlierRunNorARetryFromTheSourceWritesAfterACutover(t *testing
 	if items := to.scan("scores"); takeCount(items, "ada", 0) != 3 || takeCount(items, "payer", 0) != 2 {
 		t.Errorf("it has %v", items)
 	}
+
+	// A restored table keeps the date of the opening, and not the closing.
+	for _, s := range []site{from, to} {
+		_, err := s.restore(s.backUp("scores"), "restored")
+		check(t, err)
+		s.awaitActive("restored")
+	}
+	to.fails("ValidationException")(nil, to.pay("restored", dated))
+	check(t, from.pay("restored", "new"))
 }
 
 // This plays docs/runbooks/standby.md. Game servers reach either cluster under one name, with one key.
@@ -414,6 +429,9 @@ func TestAStreamThatEndsIsAnErrorUntilTheItemsHaveBeenCompared(t *testing.T) {
 	follow().ends(false, "replaced by another")
 	follow("--cutover").ends(false, "--verify")
 	follow("--verify").says("2 items differed").kill()
+	to.killAt("Scan", from, "--verify")
+	to.follow(from, from.address(), "--cutover").ends(false, "is being verified")
+	to.follow(from, from.address()).says("0 items differed").kill()
 	sameItems(t, to.scan("scores"), from.scan("scores"))
 
 	unseen("bob")
@@ -430,6 +448,50 @@ func TestAStreamThatEndsIsAnErrorUntilTheItemsHaveBeenCompared(t *testing.T) {
 	sameItems(t, to.scan("doomed"), want)
 }
 
+// fallBehind kills a node. The result loses the other two, and salvages a table from that one.
+func (s site) fallBehind() (salvage func(table string)) {
+	succeeds := func(args ...string) {
+		s.await(fmt.Sprint(args, " succeeds"), func() bool { _, err := s.tryCommand(args...); return err == nil })
+	}
+	nodes := s.Members(cluster.Node)
+	survivor, lost := nodes[0], nodes[1:]
+	succeeds("status", "--check")
+	survivor.Kill()
+	return func(table string) {
+		cluster.Each(lost, (*cluster.Member).Kill)
+		check(s.t, survivor.Start())
+		for _, m := range lost {
+			succeeds("declare-lost", "--yes", m.Address)
+			_, err := s.Add(s.ctx, cluster.Node)
+			check(s.t, err)
+		}
+		s.await("it is salvaged", func() bool {
+			salvage := []string{"salvage", "--keep", "--doubts", s.t.TempDir() + "/doubts", "--secrets", s.Secrets(), survivor.Address, "--accept-loss", table}
+			return exec.CommandContext(s.ctx, clustertest.Binary(s.t), salvage...).Run() == nil
+		})
+	}
+}
+
+func TestASalvagedStandbyIsComparedBeforeItIsCutOver(t *testing.T) {
+	t.Parallel()
+	from, to := twoSites(t)
+	from.createTable("scores", 1)
+	from.setStream("scores", types.StreamViewTypeNewImage)
+	standby := to.follow(from, from.address()).says(": ready")
+	salvage := to.fallBehind()
+	for _, player := range []string{"ada", "bob"} { // the second takes the checkpoint past the first
+		from.setCount("scores", player, 1)
+		to.awaitEqual("scores", func() map[string]attributes { return from.scan("scores") })
+	}
+	standby.kill()
+	salvage("scores")
+
+	to.follow(from, from.address(), "--cutover").ends(false, "has no checkpoint")
+	to.follow(from, from.address()).says("2 items differed").kill()
+	to.follow(from, from.address(), "--cutover").ends(true, "caught up")
+	sameItems(t, to.scan("scores"), from.scan("scores"))
+}
+
 func TestASalvagedSourceStopsItsStandbyWhichKeepsTheLostWrites(t *testing.T) {
 	t.Parallel()
 	from, to := twoSites(t)
@@ -441,35 +503,44 @@ func TestASalvagedSourceStopsItsStandbyWhichKeepsTheLostWrites(t *testing.T) {
 	defer ports.Release()
 	metrics := &cluster.Member{Metrics: ports.Address(0)}
 	standby := to.follow(from, from.address(), "--metrics", metrics.Metrics).says("scores: ready", "unfollowed: NOT FOLLOWED")
-	succeeds := func(args ...string) {
-		from.await(fmt.Sprint(args, " succeeds"), func() bool { _, err := from.tryCommand(args...); return err == nil })
-	}
-	nodes := from.Members(cluster.Node)
-	survivor, lost := nodes[0], nodes[1:]
-	succeeds("status", "--check")
-	survivor.Kill()
+	salvage := from.fallBehind()
 	from.setCount("scores", "ada", 1)
 	for _, series := range []string{`heatsink_follow_records_total`, `heatsink_follow_ready{table="scores"}`, `heatsink_follow_stopped{table="unfollowed"}`} {
 		to.await(series+" is 1", func() bool { n, _ := metrics.Metric(to.ctx, series); return n == 1 })
 	}
 
-	cluster.Each(lost, (*cluster.Member).Kill)
-	check(t, survivor.Start())
-	for _, m := range lost {
-		succeeds("declare-lost", "--yes", m.Address)
-		_, err := from.Add(from.ctx, cluster.Node)
-		check(t, err)
-	}
-	from.await("it is salvaged", func() bool {
-		salvage := []string{"salvage", "--keep", "--doubts", t.TempDir() + "/doubts", "--secrets", from.Secrets(), survivor.Address, "--accept-loss", "scores"}
-		return exec.CommandContext(from.ctx, clustertest.Binary(t), salvage...).Run() == nil
-	})
+	salvage("scores")
 	standby.ends(false, "has been salvaged")
 	if n := takeCount(to.scan("scores"), "ada", 0); n != 1 {
 		t.Errorf("the standby has the count %d", n)
 	}
 	to.follow(from, from.address(), "scores", "--verify").says("1 items differed").kill()
 	sameItems(t, to.scan("scores"), from.scan("scores"))
+}
+
+// killAt runs import --follow until the source has served such a call, whose answer it never gets.
+func (s site) killAt(call string, from site, args ...string) {
+	proxy, served := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: from.address()}), make(chan struct{})
+	door := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.Header.Get("X-Amz-Target"), "."+call) {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		proxy.ServeHTTP(httptest.NewRecorder(), r)
+		select {
+		case served <- struct{}{}:
+		case <-r.Context().Done():
+		}
+		<-r.Context().Done()
+	}))
+	defer door.Close()
+	r := s.follow(from, door.URL, args...)
+	defer r.kill()
+	select {
+	case <-served:
+	case <-r.ended:
+		s.t.Fatal("it has ended")
+	}
 }
 
 // Its source is closed, so nothing has been missed. But the backlog would take ten minutes at the source's budget.
@@ -488,27 +559,7 @@ func TestACutoverThatIsKilledGoesOnWithoutComparing(t *testing.T) {
 	want := from.fill("scores", scores(600))
 	setBudget(1)
 
-	proxy, disabled := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: from.address()}), make(chan struct{})
-	door := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasSuffix(r.Header.Get("X-Amz-Target"), ".UpdateTable") {
-			proxy.ServeHTTP(w, r)
-			return
-		}
-		proxy.ServeHTTP(httptest.NewRecorder(), r)
-		select {
-		case disabled <- struct{}{}:
-		case <-r.Context().Done():
-		}
-		<-r.Context().Done()
-	}))
-	defer door.Close()
-	first := to.follow(from, door.URL, "--cutover")
-	select {
-	case <-disabled:
-	case <-first.ended:
-		t.Fatal("it has ended")
-	}
-	first.kill()
+	to.killAt("UpdateTable", from, "--cutover")
 	second := to.follow(from, from.address(), "--cutover")
 	second.ends(true, "caught up")
 	if sameItems(t, to.scan("scores"), want); strings.Contains(second.said(), "compared") || *to.describe("scores").ProvisionedThroughput.WriteCapacityUnits != 1 {

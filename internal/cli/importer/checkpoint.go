@@ -25,6 +25,8 @@ type checkpoint struct {
 
 	Items, Expiring int64 // see Outcome
 	Finished        bool  // nothing was left but to remove the tags
+
+	ClosedBy string `json:",omitempty"` // of a cutover that has finished: the value of its source's wire.ClosedTag
 }
 
 // spans are sorted, and none touches the next. Each leaves out its end.

@@ -44,7 +44,7 @@ type claim struct {
 }
 
 var (
-	errTakenOver = errors.New("another run of this import has taken the table over, or the table has been opened, so this one has stopped")
+	errTakenOver = errors.New("another run of this import has taken the table over, or the table has been opened or salvaged, so this one has stopped")
 	errRemade    = errors.New("the table was deleted during the import")
 )
 

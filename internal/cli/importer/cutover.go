@@ -59,7 +59,7 @@ func (f *Follow) Cutover(ctx context.Context, plans []*Plan) error {
 		return err
 	}
 	return each(func(t *follower) error {
-		t.saved.Stream = nil
+		t.saved.Stream, t.saved.ClosedBy = nil, t.closedBy
 		if err := t.end(ctx); err != nil {
 			return err
 		}
@@ -69,8 +69,15 @@ func (f *Follow) Cutover(ctx context.Context, plans []*Plan) error {
 
 // prepareCutover changes nothing, so a mistake leaves the run that is following as it is.
 func (t *follower) prepareCutover(ctx context.Context) error {
-	if err := t.find(ctx); err != nil || t.stage == ended {
+	streaming := t.description.StreamSpecification.StreamEnabled
+	if err := t.find(ctx); err != nil {
 		return err
+	} else if t.stage == ended && (streaming || t.closedBy != t.saved.ClosedBy) {
+		return errors.New("it has been cut over already, but its source has been reopened, and later writes there are not here. " +
+			"To move it again, delete it in this cluster and follow it anew. Otherwise name only the other tables")
+	} else if t.stage == ended {
+		t.job.note(t.name, "an earlier run has opened it, so no later write to its source is here")
+		return nil
 	}
 	saved, err := t.checkpointOf(withPrefix(t.marks, wire.ImportRunTag))
 	switch missed := t.gapIn(saved); {
@@ -79,11 +86,12 @@ func (t *follower) prepareCutover(ctx context.Context) error {
 	case t.marks[wire.StandbyTag] == "":
 		return errors.New("it isn't ready: run this without --cutover until it is, with its writers going")
 	case saved.Stream == nil:
-		return fmt.Errorf("%s has no checkpoint of the run that has been following it: give that run's --checkpoint", t.job.Checkpoints)
+		return fmt.Errorf("%s has no checkpoint of the run that has been following it, or it has been salvaged here. "+
+			"Give that run's --checkpoint, or run this without --cutover until it is ready", t.job.Checkpoints)
 	case missed != nil:
 		return adviseVerifying(missed)
-	case t.marks[wire.StandbyTag] != standbyReady && saved.Pass != compared:
-		return errors.New("it is being verified after a gap: run this without --cutover until it is ready")
+	case saved.Pass != compared && (streaming || t.marks[wire.StandbyTag] != wire.StandbyReady): // or else it is a cutover's own comparison that was cut short
+		return errors.New(`it is being verified: run this without --cutover until it says "ready, and verified"`)
 	}
 	t.ready.Store(true)
 	return nil
@@ -237,7 +245,7 @@ func Promote(ctx context.Context, target Target, names []string, opened func(tab
 		}
 		reporting.Lock()
 		defer reporting.Unlock()
-		opened(names[i], tags[wire.StandbyTag] != standbyReady)
+		opened(names[i], tags[wire.StandbyTag] != wire.StandbyReady)
 		return nil
 	})
 }

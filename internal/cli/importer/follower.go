@@ -25,12 +25,6 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-// The values of wire.StandbyTag, which a table has once it has been copied and verified.
-const (
-	standbyReady = "ready"
-	standbyStale = "stale" // it has missed changes since
-)
-
 // A follower keeps one table equal to its source. The stream is applied from before the first scan, since that may outlast its records.
 type follower struct {
 	job *Follow
@@ -141,10 +135,10 @@ func (t *follower) gapIn(saved checkpoint) error {
 }
 
 func (t *follower) markStale(ctx context.Context) error {
-	if t.ready.Store(false); t.marks[wire.StandbyTag] != standbyReady {
+	if t.ready.Store(false); t.marks[wire.StandbyTag] != wire.StandbyReady {
 		return nil
 	}
-	return t.mark(ctx, standbyStale)
+	return t.mark(ctx, wire.StandbyStale)
 }
 
 func (t *follower) mark(ctx context.Context, value string) error {
@@ -180,7 +174,7 @@ func (t *follower) follow(ctx context.Context) error {
 }
 
 func (t *follower) becomeReady(ctx context.Context) error {
-	t.ready.Store(t.marks[wire.StandbyTag] == standbyReady)
+	t.ready.Store(t.marks[wire.StandbyTag] == wire.StandbyReady)
 	news := "ready"
 	if t.saved.Pass != compared {
 		mended, err := t.compare(ctx)
@@ -191,7 +185,7 @@ func (t *follower) becomeReady(ctx context.Context) error {
 	}
 	if err := t.catchUp(ctx, 0); err != nil {
 		return err
-	} else if err := t.mark(ctx, standbyReady); err != nil {
+	} else if err := t.mark(ctx, wire.StandbyReady); err != nil {
 		return err
 	}
 	t.ready.Store(true)

@@ -37,6 +37,7 @@ func (b *Backups) restoredTable(now time.Duration, wallMs int64, request *wire.R
 		describeTo04(restore, wallMs)
 	}
 	tags := ownTags(old)
+	delete(tags, wire.ClosedTag) // it is the old table that was left behind
 	if request.AllSettings {
 		tags = old.Tags
 	}
@@ -46,6 +47,7 @@ func (b *Backups) restoredTable(now time.Duration, wallMs int64, request *wire.R
 	return &wire.Table{
 		Name: request.Table, PartitionKey: old.PartitionKey, SortKey: old.SortKey, Billing: cmp.Or(request.Billing, old.Billing),
 		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: restore, Indexes: indexes, GlobalIndexes: request.GlobalIndexes,
+		OpenedMs: old.OpenedMs,
 	}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -129,6 +130,24 @@ func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 	return nil
 }
 
+// voidImportRuns is for a table that may be about to lose what an import has written. A run may write, and its checkpoint
+// counts, only while the table has the key of its tag. So the next run goes through every item.
+func (s *Losses) voidImportRuns(t *table) {
+	const void = ".void"
+	meta := t.Table.CloneVT()
+	for key, value := range t.Table.Tags {
+		if strings.HasPrefix(key, wire.ImportRunTag) {
+			delete(meta.Tags, key)
+			meta.Tags[strings.TrimSuffix(key, void)+void] = value
+		} else if key == wire.StandbyTag {
+			meta.Tags[key] = wire.StandbyStale
+		}
+	}
+	if !meta.EqualVT(t.Table) {
+		s.lifecycle.revise(t, meta)
+	}
+}
+
 // salvage sends the order. The answer brings the new descriptor into the map.
 func (s *Losses) salvage(now time.Duration, p *partition, approved approvals) error {
 	if err := s.checkTurn(now, p); err != nil {
@@ -141,6 +160,7 @@ func (s *Losses) salvage(now time.Duration, p *partition, approved approvals) er
 	}
 	if !p.eraLeft {
 		s.streams.breakOff(p.table)
+		s.voidImportRuns(p.table)
 		for other := range approved {
 			other.eraLeft = other.eraLeft || other.table == p.table
 		}

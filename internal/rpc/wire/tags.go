@@ -28,6 +28,12 @@ const (
 	StandbyTag      = "heatsink:standby" // the whole key
 )
 
+// The values of StandbyTag, which a table has once it has been copied and verified.
+const (
+	StandbyReady = "ready"
+	StandbyStale = "stale" // it has missed changes since
+)
+
 // ClosedTag makes a table refuse every write, whatever its value. A cutover gives it to the table that is left behind.
 const ClosedTag = "heatsink:closed"
 
