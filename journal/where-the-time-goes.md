@@ -238,6 +238,14 @@ With the script mended, the same build ran a tenth of the size once, for 12 core
 
 No bystander waited over 3.4 s. The calm's refusals all came within seven seconds, and were not traced.
 
+## The fourth run
+
+One cell has shown that [standing aside helps, and that these machines' tunnels can't carry clients elsewhere at the whole rate](starved-routers.md#standing-aside-with-clients-on-other-machines). So the generators stay beside their routers, and ignore `/readyz`. Three questions are left that only the full size answers:
+
+1. What do the faults cost at the whole rate, now that windows allow for a starved router?
+2. At what rate do these machines meet the other targets?
+3. Every router now reports the usage of about 20,000 tables each ten seconds. Does that slow routers, or control?
+
 ## What stands in the way
 
 CPU is within 1.3 times its limit, and the typical request within 2.2 times the loaded network's. In order:
