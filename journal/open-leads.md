@@ -4,7 +4,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## The main job
 
-- **At full size, first [give the load generators machines of their own](where-the-time-goes.md#what-stands-in-the-way).** The last run can't show that routers which stand aside help, and its p99 was 3.2 s, against 1.3 on other machines before. It had no faults, and none was made at a lower rate. No test on real processes covers standing aside, and a router on a lastingly bad host returns every 30 s for about 3.
+- **At full size, [the questions about throttled writes](where-the-time-goes.md#what-stands-in-the-way) probably slow bystanders fourfold** at a third of the rate. That is inferred from packets, and has no marked test of its own. The calm's refusals at the whole rate are not traced to a node. The rig's machines that keep profiles leave archives of over 250 KB. No test on real processes covers standing aside, and its doubling times have not run on a cluster.
 - **A router on a poor host still falls behind** (F14). Among 600 nodes its lock is held for 80% of the time at 28,000 requests a second. Four loops on four cores have not been timed under a flood of handshakes. Routers give hot keys 40% of a window, so they refuse most once a round trip passes about 80 ms.
 - With [ambient lateness](ambient-lateness.md), bystanders' waits of over a second rose 5% in the scorecard's shapes with full links. Pools and large budgets were not scored again.
 - **Two things may have become worse with the latest changes to routers and nodes, and neither is traced.** On an idle machine, one failover of nine took 341 ms, and the rest up to 179, where `aec8214f`'s took 57 to 112. And at the peak 37 to 91 requests of 460,000 were refused, mostly as `unreachable`, against 4 to 32.

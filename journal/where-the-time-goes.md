@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-**Result.** 600 nodes and 200 routers serve 93 to 97% of 1.5 million requests a second with no wrong answer, but slowly, and refuse about one bystander's request in 1,000. Requests mostly wait, and nearly all of the misses are on the routers' machines whose hosts withhold their CPU. [The third run](#the-third-run) has the current table, and [what stands in the way](#what-stands-in-the-way) comes last.
+**Result.** 600 nodes and 200 routers serve 98 to 99% of 1.5 million requests a second through a tournament, and 92 to 97% through its faults, with no wrong answer. But they are slow, and refuse up to 6 bystanders' requests in 1,000. Requests mostly wait, and most misses are on machines whose hosts withhold their CPU. [The fourth run](#the-fourth-run) has the current table, and [what stands in the way](#what-stands-in-the-way) comes last.
 
 ## The questions
 
@@ -246,14 +246,55 @@ One cell has shown that [standing aside helps, and that these machines' tunnels 
 2. At what rate do these machines meet the other targets?
 3. Every router now reports the usage of about 20,000 tables each ten seconds. Does that slow routers, or control?
 
+`996d24ad`, with four changes to hot keys' failovers that landed just after it, ran twice on a fourth set of 253 machines, for 358 core-hours. **We lost 18 of the 200 generators' records**: those machines also kept profiles, and their archives were too large to fetch. They are every twelfth machine, so the shares should stand, and the rates are scaled up.
+
+| | the limit | the whole rate | a third of it |
+|---|---|--:|--:|
+| Served of the ordinary requests offered: calm, tournament | all | 99.2%, 98.2% | all, and all but 12 |
+| Then a machine is frozen, routers restart, a zone is frozen | all | 96.8%, 92.0%, 93.2% | 99.999%, 99.8%, 99.4% |
+| Wrong answers | 0 | 0 in 262 million | 0 in 86 million |
+| Bystanders refused: calm, tournament | 0 | **0.57%**, 4 of 1,219,000 | 0, 11 of 403,000 |
+| In the three faults | 0 | 0.04%, 0.39%, 0.05% | 0, 0.03%, 0.01% |
+| Bystanders' reads in the calm: typical, slowest 1% (ms) | Two bare round trips: 40 and 10 under these loads, and 6 idle | 102, 1,138 | 15, 160 |
+| The same in the tournament | | 121, 781 | **57, 1,030** |
+| Hot keys' requests served a second | about 50,000 and 16,000 | 44,000 | 14,800 |
+| CPU for a request: router and nodes (µs) | 335 together | 130 and 297 | 186 and 567 |
+
+| phase, in seconds | half had finished | 90% | the last |
+|---|--:|--:|--:|
+| 600 nodes start | 2.1 | 2.2 | 2.8 |
+| 30,000 tables are created | 22.5 | 22.5 | 22.6 |
+| 200 routers start at once, and load every map | 2.5 | 2.6 | 3.5 |
+| A router is stopped under load, and is ready again | 8.0 | 10.8 | 27.3 |
+
+| cores of eight, in the calm at the whole rate | routers' machines | storage machines |
+|---|--:|--:|
+| Computing: Heatsink, with its system calls | 1.95 | 3.0 |
+| Computing: the load generators | 1.5 | |
+| Sending: the tunnel, and the machine's own service and kernel workers | 1.65 | 2.1 |
+| Idle while a disk works | 0 | 0.5 |
+| Idle | 2.2 | 1.85 |
+| Withheld by the host: the mean, and the worst | 1.05, 5.2 | 0.9, 4.2 |
+
+A served bystander spent on average 35 ms in its router, 60 going to the node and back, 51 on replication, 12 in the node's queues and work, and 11 in sockets and its generator.
+
+**The faults cost less than in the second run**, which refused 0.31%, 0.47% and 3.3% of bystanders in them. That was another set of machines, so only the lost zone's sixtyfold is likely to be real.
+
+**Usage shows no cost.** The elected control process took 0.8 cores, against 0.9 in the first run, and a router 130 µs, against 125 on other machines. Nobody read the ledger back at this size.
+
+**Why the last were last.** The 20 routers' machines of 91 that lost a core or more to their hosts made 83% of the requests that were never sent. The other 71 refused no bystander in the tournament, 9 when a machine was frozen, and 0.12% and 0.01% in the other faults. While routers restarted, about three in ten were out at once, and their machines had 1.25 cores idle on average. Hot keys paid first, as they should: they fell from 44,000 a second to 1,000, and were rising again when the run ended.
+
+**The calm's refusals were not the routers' machines.** They fell evenly on all generators, as `busy`, and nine tenths within four seconds of the calm's start, at the end of an episode that began as the load reached its top. That fits one busy partition whose leader was short of CPU until it handed over (F109). The records don't say where the partitions lay, so it is not proved.
+
+**At a third of the rate, a cost of our own shows.** The tournament took bystanders' median from 15 ms to 57, while other tables' went from 12 to 14. Six storage machines received 12,000 to 39,000 more packets a second, and a bare round trip to them went from 3 to 8 ms to 15 to 25. The median machine's didn't move. All of them together sent 276,000 more a second. Hot keys' served requests explain about 65,000 of those (calculated). The rest fits the 150,000 throttled writes a second that [routers ask their leaders about](checking-every-throttle.md): 200 routers each have too few for one node to batch them. In the second run we had looked for this and cleared it, since those nodes were late already, and so paced their batches.
+
 ## What stands in the way
 
-CPU is within 1.3 times its limit, and the typical request within 2.2 times the loaded network's. In order:
+CPU is within 1.3 times its limit, and the typical request within 2.5 times the loaded network's. In order:
 
-1. **The rig.** Generators on starved machines make nearly all of the misses. Give them machines of their own, and run with and without `--ignore-readyz` on one set. Only that can say whether standing aside should stay.
-2. **The machines.** A bare round trip takes seven times as long under load as idle, and carrying the packets takes 1.75 to 2.15 cores beside Heatsink's 1.8 to 3.0. On one cell at four tenths of the rate, bystanders' median was within 3 ms of a bare round trip in the calm, and 10 in the tournament, and nobody was refused. The full size has not been run at a lower rate.
-3. **A lost zone** leaves each partition at the pace of its slower survivor, and some survivors are starved. It has not been run at full size since the windows changed.
-4. **Packets for each request.** Sockets, syncs and waking threads are [60% of the nodes' CPU](a-third-off-the-nodes.md), and no change has touched those.
+1. **The machines.** A bare round trip takes seven times as long under load as idle, and carrying the packets takes 1.65 to 2.1 cores beside Heatsink's 1.95 to 3.0. Even at a third of the rate, hosts withheld up to 4.9 cores, and the calm's p99 was 160 ms. No rate that we tried meets every target.
+2. **Asking about each throttled write.** It puts a packet for nearly every refused write on the tournament's leaders, and their bystanders wait behind those. Longer gaps between the questions [starve small pools](checking-every-throttle.md#what-it-costs). The cure is for leaders to log denials by lot ahead of time, so that a router needs no question. That is a redesign, and was not begun.
+3. **Packets for each request.** Sockets, syncs and waking threads are [60% of the nodes' CPU](a-third-off-the-nodes.md). A third of the requests take 63% of the CPU and 68% of the packets, since fewer share a batch.
 
 ## A tournament on one machine
 
