@@ -136,9 +136,12 @@ func (k *Key) keepsToBaseline(now time.Duration) bool {
 // grown reports whether its baseline has only just begun, or it is clearly past that, in visits or in units.
 // Neither dearer items nor requests that run together make more visits.
 func (k *Key) grown() bool {
-	v := &k.visits
+	v, margin := &k.visits, growthMargin
+	if k.Rushes() { // its visits follow each other closely, so their count varies less
+		margin /= 2
+	}
 	lately := (k.Demand(Read) + k.Demand(Write)) * recent.Seconds()
-	return v.past.seconds < settledSeconds || v.unusual() > grownSurplus || v.growth(lately, recent) > growthMargin || v.growth(k.asked, memory) > growthMargin
+	return v.past.seconds < settledSeconds || v.unusual() > grownSurplus || v.growth(lately, recent) > margin || v.growth(k.asked, memory) > margin
 }
 
 // growth compares so many units with what its usual visits would ask for in that time, as the difference between the roots of two counts.

@@ -76,3 +76,22 @@ func TestAnOverdrawnKeyRanksBetweenMildAndHotOnesUntilItsBaselineHoldsAgain(t *t
 		t.Errorf("afterwards it is %+v", class)
 	}
 }
+
+// A crowd that heats up on a large budget is made of such keys. Waiting for the usual margin lets it drain the limit.
+func TestAFastKeyHasGrownOnceItComesHalfAsOftenAgain(t *testing.T) {
+	var tracker Tracker
+	tracker.SetCeiling(10_000)
+	now := time.Second
+	come := func(perSecond time.Duration, lasting time.Duration, calm bool) (k *Key) {
+		for end := now + lasting; now < end; now += time.Second / perSecond {
+			k = tracker.Observe(now, Offer{Hash: 1, Kind: Write, Units: 1, Calm: calm, Watched: now})
+		}
+		return k
+	}
+	if come(20, 30*time.Second, true).grown() {
+		t.Error("it has grown, though it keeps to its rate")
+	}
+	if !come(30, 2*time.Second, false).grown() {
+		t.Error("it has not grown after 2 s")
+	}
+}
