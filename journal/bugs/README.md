@@ -416,6 +416,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H712](h712-a-split-as-a-node-stops.md) | a split just before a planned reboot left its pieces waiting for a dead node | fixed |
 | [H400](h400-a-killed-follower-must-join-anew.md) | a killed control process had to join anew, which failed backups, and left a majority down after a second kill | fixed |
 | [H680](h680-a-refused-deletion-holds-up-a-backup.md) | in a write-once bucket, an operator's backup waited up to ten minutes for a deletion that was being refused | fixed |
+| [H930](h930-a-schedule-that-starts-too-soon.md) | a scheduled backup set that began before control had caught up was skipped, or kept for good | fixed |
 | [F830](f830-flushes-pile-up-behind-one-compaction.md) | flushes piled up behind one long compaction, and every read grew dearer | fixed |
 | [F831](f831-slow-snapshots-take-the-cache.md) | slow snapshots took a node's whole cache | fixed |
 

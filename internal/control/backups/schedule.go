@@ -119,8 +119,7 @@ func (s *scheduler) step(ctx context.Context) error {
 	var state *wire.BackupSchedule
 	date := s.date()
 	err := s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error {
-		c.BackupSets.EnsureSchedule(now, newScheduleID(), date)
-		state = c.BackupSets.Schedule()
+		state = c.BackupSets.EnsureSchedule(now, newScheduleID(), date)
 		return nil
 	})
 	due := apart(date, state.GetBegunMs()) >= s.Every

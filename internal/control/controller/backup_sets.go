@@ -185,11 +185,16 @@ func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupS
 // Schedule returns how the schedule stands, or nil if there has never been one.
 func (b *BackupSets) Schedule() *wire.BackupSchedule { return b.record.Schedule }
 
-// EnsureSchedule starts one at that date if there is none.
-func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) {
+// EnsureSchedule returns the schedule, and starts one at that date if there is none. It returns nil until the catalog has caught up
+// and has a level. A set that began sooner would be forgotten by the catch-up, or would record no end and be kept for good.
+func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) *wire.BackupSchedule {
+	if !b.levels.caughtUp() || b.levels.Require(now, level.Oldest) != nil {
+		return nil
+	}
 	if b.record.Schedule == nil {
 		b.update(func(r *wire.BackupSetRecord) { r.Schedule = &wire.BackupSchedule{Id: id, GoodMs: dateMs} })
 	}
+	return b.record.Schedule
 }
 
 // MoveSchedule notes which control processes run the schedule. It reports whether none of them did before,

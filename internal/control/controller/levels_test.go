@@ -101,18 +101,31 @@ func TestAnEmptyCatalogBesideEmptyNodesFinishesNoUpgrade(t *testing.T) {
 	}
 }
 
-func TestANewClusterHasItsLevelByItsFirstTable(t *testing.T) {
+// foundWithNoLevel makes a new cluster, in which meanwhile passes the time before the founding.
+func foundWithNoLevel(t *testing.T, meanwhile func(*world)) *world {
 	w := newWorld(t, 3)
 	w.cfg.Level, w.catalog = level.NewGate(0), map[string][]byte{}
 	for _, h := range w.hosts {
 		h.nodes, h.deposits = nil, nil
 	}
 	w.failOver()
-	w.run(silence)
+	meanwhile(w)
 	wantCode(t, "founding", w.found(0), codes.OK)
 	for _, h := range w.hosts { // between two of the controller's reviews
 		w.Report(w.clock, &wire.NodeReport{Node: h.id, Levels: levels(0, level.Newest)})
 	}
+	return w
+}
+
+func TestANewClustersFirstScheduledSetExpires(t *testing.T) {
+	w := foundWithNoLevel(t, func(w *world) { w.runSchedule(silence, 1) })
+	if set := w.runSchedule(time.Second, 1); set.GetKeepMs() != 1 {
+		t.Errorf("the first set is %v", set)
+	}
+}
+
+func TestANewClusterHasItsLevelByItsFirstTable(t *testing.T) {
+	w := foundWithNoLevel(t, func(w *world) { w.run(silence) })
 	w.must(w.CreateTable(w.clock, w.call(), 0, &wire.Table{
 		Name: "players", PartitionKey: &wire.KeyAttribute{Name: "pk", Type: "S"}, Billing: &wire.Billing{ReadUnits: 1, WriteUnits: 1},
 	}))

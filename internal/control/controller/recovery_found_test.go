@@ -82,6 +82,25 @@ func TestANewClusterServesOnlyOnceItIsFounded(t *testing.T) {
 	w.activeTable("players", 1)
 }
 
+// runSchedule lets time pass while it begins a set whenever one is due, as package backups does. It returns the set in hand.
+func (w *world) runSchedule(d time.Duration, dueMs int64) *wire.BackupSet {
+	for end := w.clock + d; w.clock < end; w.run(100 * time.Millisecond) {
+		if schedule := w.BackupSets.EnsureSchedule(w.clock, 1, dueMs); schedule != nil && schedule.BegunMs < dueMs {
+			w.BackupSets.BeginScheduled(w.clock, &wire.BackupSet{Id: "due", CreatedMs: dueMs, KeepMs: 1})
+		}
+	}
+	return w.BackupSets.Current()
+}
+
+func TestASetThatIsDueAsTheCatalogCatchesUpIsMade(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	w.goBack(map[string][]byte{})
+	if set := w.runSchedule(silence+5*time.Second, 1); set.GetId() != "due" || set.Status != wire.BackupSet_CREATING || set.KeepMs != 1 {
+		t.Errorf("after the catalog was lost, the set in hand is %v", set)
+	}
+}
+
 func TestAFoundingWhoseAnswerIsLostSucceedsWhenItIsRepeated(t *testing.T) {
 	for name, then := range map[string]func(*world){
 		"at once":           func(*world) {},
