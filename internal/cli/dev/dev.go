@@ -112,8 +112,8 @@ Each is listed in %s, with its log in logs/ beside it.
 
 Paste this into another terminal:
 
-  export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s AWS_DEFAULT_REGION=local
-  ddb() { aws dynamodb --endpoint-url http://%s "$@"; }
+  export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s AWS_DEFAULT_REGION=local AWS_ENDPOINT_URL=http://%s
+  ddb() { aws dynamodb --endpoint-url http://%[8]s "$@"; }
   ddb create-table --table-name players \
     --attribute-definitions AttributeName=pk,AttributeType=S --key-schema AttributeName=pk,KeyType=HASH \
     --provisioned-throughput ReadCapacityUnits=1000,WriteCapacityUnits=1000

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/time/rate"
 
 	"heatsink/internal/cli/client"
@@ -139,7 +140,7 @@ func (c *BackupAll) Run(ctx context.Context) error {
 	case len(set.missed) > 0:
 		return fmt.Errorf("backup set %s holds %d tables, but these could not be backed up: %s", id, len(set.saved), someOf(set.missed))
 	default:
-		return c.say(set.backupSet, "Backed up %d tables as set %s.", len(set.saved), id)
+		return c.say(set.backupSet, "Backed up %s as set %s.", english.Plural(len(set.saved), "table", ""), id)
 	}
 }
 

@@ -63,6 +63,9 @@ func (c *Backups) Run(ctx context.Context) error {
 			p.row(b.BackupName, b.BackupStatus, created, size(b.BackupSizeBytes), b.BackupArn, b.Problem)
 		}
 		showTimelines(p, timelines)
+		if c.Table != "" && len(timelines) == 0 {
+			p.line("\nNo time can be restored: point-in-time recovery is off, or its first copy is still being made.")
+		}
 		if restore != nil && restore.RestoreInProgress {
 			p.line("\nThe table is being restored %s. %s", restore.source(), harmless(restore.Problem))
 		} else if restore != nil && restore.Problem != "" {

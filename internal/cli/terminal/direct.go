@@ -174,7 +174,7 @@ func (s *search) askAll(round []string, ask asker) {
 	for i, address := range round {
 		if failures[i] != nil {
 			if s.failed[address] == nil {
-				fmt.Fprintf(s.out, "%s didn't answer: %v\n", address, failures[i])
+				fmt.Fprintf(s.out, "%s didn't answer: %s\n", address, status.Convert(failures[i]).Message())
 			}
 			s.failed[address] = failures[i]
 			continue

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -62,7 +63,7 @@ type tableRestore struct {
 	madeIt func(restoreSummary) bool
 }
 
-var errTaken = errors.New("a table of this name exists, and is not this command's work. It has been left as it is")
+var errTaken = errors.New("a table of this name exists, and has been left as it is. Delete it, or restore beside it with --suffix")
 
 // Validate is called by kong.
 func (c *RestoreAll) Validate() error {
@@ -155,7 +156,7 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 		return fmt.Errorf("%d tables have been restored, and these have not: %s.\nThe reasons are above. %s tries them again", tally.done, someOf(tally.failed), plan.again)
 	}
 	plan.answer["Tables"] = tally.done
-	return c.say(plan.answer, "Restored %d tables %s.", tally.done, plan.source)
+	return c.say(plan.answer, "Restored %s %s.", english.Plural(tally.done, "table", ""), plan.source)
 }
 
 func (c *RestoreAll) showPlan(plan *restorePlan, missing []string) error {

@@ -127,8 +127,10 @@ func (a *Access) advise(err error) error {
 	}
 	var advice string
 	switch {
+	case e.Outcome == client.NoAnswer && strings.Contains(e.Message, "x509: "):
+		advice = "Use the name that is in the router's certificate. If your own authority issued that, name its file in SSL_CERT_FILE"
 	case e.Outcome == client.NoAnswer, e.Outcome == client.Wrong:
-		advice = fmt.Sprintf("Is a router listening at %s? Name one with --endpoints, or give --cluster", strings.Join(a.endpoints, " or "))
+		advice = fmt.Sprintf("Is a router listening at %s? Name one with --endpoints, after https:// if it serves TLS, or give --cluster", strings.Join(a.endpoints, " or "))
 	case e.Type == "UnrecognizedClientException", e.Type == "InvalidSignatureException":
 		advice = "Check that the key and its secret are this cluster's; --help says where they are taken from"
 	case e.Type == "AccessDeniedException":

@@ -250,7 +250,7 @@ func (e *Escrow) waiting(now time.Duration) []string {
 	}
 	for _, keepers := range [][]*wire.Identity{e.record.Keepers.Present, e.record.Keepers.Former} {
 		if c := e.nodes.countKeepers(keepers, func(n *node) bool { return n.up(now) }); c.yes < writeQuorum(len(keepers)) && len(c.no) > 0 {
-			return []string{"control confirms no change: it records them on " + someOf(c.no) + ". Bring them back, or run heatsink declare-lost for those whose disks are gone for good"}
+			return []string{"control confirms no change to tables or keys, since it must first record each on the nodes " + someOf(c.no) + ". Bring them back, or run heatsink declare-lost for those whose disks are gone for good"}
 		}
 	}
 	return nil

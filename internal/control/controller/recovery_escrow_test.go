@@ -160,7 +160,7 @@ func TestNoChangeIsAcknowledgedWhileTooFewNodesHaveIt(t *testing.T) {
 	_, err := w.askToUpdate(budgets(2))
 	wantCode(t, "the update", err, codes.Unavailable)
 	w.run(silence)
-	w.wantWaiting("confirms no change: it records them on n0, n1")
+	w.wantWaiting("confirms no change to tables or keys, since it must first record each on the nodes n0, n1")
 }
 
 // K17.
