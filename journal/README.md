@@ -130,6 +130,7 @@ wrong answers don't suffer from that. Latencies do.
 - [console](console.md)
 - [usage](usage.md): routers count, and control keeps 25 million table-hours in files beside the catalog, each counted once
 - [a-first-reading](a-first-reading.md): where a newcomer stumbled over the manual, and what was checked against the code
+- [first-and-worst-hours-of-0.5](first-and-worst-hours-of-0.5.md): the same trial of the rewritten manual, its runbooks, and why it is still over 25,000 words
 - [words](words.md): what the code and the journal call things
 - [changes-in-0.2](changes-in-0.2.md)
 - [causes of refusals, and a status without control](causes-and-probes.md)
