@@ -41,6 +41,6 @@ Left as they are: some commands still print "1 tables", and a router of 0.4 answ
 
 ## The length
 
-The aim was 25,000 words, and **it was missed**: `docs/` had 30,800 by `wc -w`, and has about 30,600. Some 2,100 of those are tables' bars and other signs. About 600 words went, which were repeated on another page or were internals that a `doc.go` or this journal holds, and about 400 came with the steps above.
+The aim was 25,000 words, and **it was missed**: `docs/` had 30,800 by `wc -w`, and has about 30,600. Some 2,100 of those are tables' bars and other signs. About 1,000 words went or were reworded, mostly repetition and internals that a `doc.go` or this journal holds, and about 750 came.
 
-Nearly every sentence that is left is a step, a limit or part of the interface. The reference and the known issues alone have 5,400 words, and the runbooks 5,300. Cutting another fifth would mean dropping limits, or going back to the riddles that the rewrite had just removed. Moving pages out of `docs/` would meet the number and help no reader.
+Nearly every sentence that is left is a step, a limit or part of the interface. The reference and the known issues alone have 5,400 words, and the runbooks 5,600. Cutting another fifth would mean dropping limits, or going back to the riddles that the rewrite had just removed. Moving pages out of `docs/` would meet the number and help no reader.
