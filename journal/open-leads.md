@@ -51,7 +51,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, a rolling mix with 0.4, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
 - An election restarts the bases that are being made. Nothing notices a lost file before a restore, or prunes a dead cluster's.
-- `restore-all` says nothing of a table that was deleted before its first base was made. It also goes by a table's creation date, which is control's, to tell whether one that it can't restore existed.
+- `restore-all` can't check control's date of a table's creation for the time before a manifest first listed the table. It [names such a table](bugs/d940-restore-all-forgets-a-table-without-a-base.md), and succeeds.
 - Clocks that are ahead until a power cut, and right after one that outlasts the lead, are never seen to fall. [Their leap](bugs/d881-a-lead-that-nobody-saw-end.md) costs only one round.
 - The bound of 110% was not tried at 40,000, idle tables were measured at 3,000, and an import into an on-demand table is no longer split beforehand. The Kubernetes files and the Dockerfile have changed, and were not run. There is no gzip, CORS or PROXY protocol.
 

@@ -439,6 +439,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D880](d880-no-restorable-time-until-a-lead-has-passed.md) | after clocks were ahead, a table has no new restorable time until the lead has passed | open |
 | [D881](d881-a-lead-that-nobody-saw-end.md) | if clocks were ahead just before a power cut, restores to the outage lacked writes | fixed |
 | [D882](d882-restore-all-leaves-out-a-table.md) | `restore-all` succeeded without a table that was deleted only later | fixed |
+| [D940](d940-restore-all-forgets-a-table-without-a-base.md) | `restore-all` said nothing of a table that ended before its first base, or whose creation was misdated | fixed |
 | [D883](d883-right-clocks-refuse-seconds.md) | with right clocks, seconds were refused in which control had not heard the nodes promptly | open in part |
 
 **Tools**

@@ -100,6 +100,9 @@ func (r *Round) Describe(table *wire.Table) {
 // End is for a table that is to be shipped no more. One that was deleted must have been so by the end of the second.
 func (r *Round) End(id uint64, why wire.ShippedTable_Ending, second int64) {
 	if t := r.entries[id]; t != nil {
+		if t.Ending == wire.ShippedTable_NOT_ENDED {
+			t.EndedMs = r.next.ElapsedMs
+		}
 		if t.Ending = why; why == wire.ShippedTable_DELETED {
 			t.GoneAfterS = second
 		}
@@ -215,6 +218,9 @@ func (r *Round) Timestamps(id uint64) (latestUs, lockedUs uint64, known bool) {
 func (r *Round) ReadClocks(now *wire.NodeClocks, timed bool) {
 	r.clocks = Read(r.next, now, timed)
 	r.clocks.review(r.next)
+	for _, t := range r.entries {
+		t.ListedS = cmp.Or(t.ListedS, int64(now.GetEarliestUs()/1e6))
+	}
 }
 
 // Close writes the links and the manifest. The bases must have been sealed before the round began, and are by ID.
@@ -232,7 +238,7 @@ func (r *Round) Close(ctx context.Context, s *Store, bases map[string]*Base, pol
 		}
 	}
 	r.next.Tables = slices.DeleteFunc(slices.Collect(maps.Values(r.entries)), func(t *wire.ShippedTable) bool {
-		return t.Ending != wire.ShippedTable_NOT_ENDED && len(t.Windows) == 0
+		return t.Ending != wire.ShippedTable_NOT_ENDED && len(t.Windows) == 0 && t.EndedMs+uint64(t.Table.GetRecoveryDays())*dayMs <= r.next.ElapsedMs
 	})
 	slices.SortFunc(r.next.Tables, func(a, b *wire.ShippedTable) int { return cmp.Compare(a.Table.Id, b.Table.Id) })
 	if err := links.Flush(ctx); err != nil {

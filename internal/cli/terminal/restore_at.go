@@ -109,12 +109,12 @@ func newestOf(timelines []timeline) (newest second) {
 // ofOneCluster keeps the timelines of the cluster that is meant: this one if it had such tables at the time, or else the only one
 // that can restore that time. A time of zero is the latest.
 func ofOneCluster(timelines []timeline, at second) ([]timeline, error) {
-	if slices.ContainsFunc(timelines, func(t timeline) bool { return t.Own && (at == 0 || t.CreationDateTime <= float64(at)) }) {
+	if slices.ContainsFunc(timelines, func(t timeline) bool { return t.Own && (at == 0 && (!t.Ended || t.latest() > 0) || t.madeBy(at)) }) {
 		timelines = slices.DeleteFunc(timelines, func(t timeline) bool { return !t.Own })
 	}
 	newest, able := newestOf(timelines), map[string]bool{}
 	for _, t := range timelines {
-		if t.holds(at) || at == 0 && newest-t.latest() <= wire.LatestSpreadS {
+		if t.holds(at) || at == 0 && t.latest() > 0 && newest-t.latest() <= wire.LatestSpreadS {
 			able[t.Cluster] = true
 		}
 	}
@@ -122,7 +122,7 @@ func ofOneCluster(timelines []timeline, at second) ([]timeline, error) {
 	case len(timelines) == 0:
 		return nil, errors.New("the store has no history of any such table. Point-in-time recovery must have been on for some seconds, with the same --backups")
 	case newest == 0:
-		return nil, errors.New("no time can be restored yet, since the tables' first copies are still being made")
+		return nil, errors.New("no time can be restored yet, since no table's first copy has been completed")
 	case len(able) == 0:
 		return nil, fmt.Errorf(`no table can be restored to %v. The latest that any can is %v, and "heatsink backups TABLE" lists each one's times`, at, newest)
 	case len(able) > 1:
@@ -151,14 +151,17 @@ func latestOfAll(timelines []timeline) (second, error) {
 	return slowest.latest(), nil
 }
 
-// planSecond takes the timelines of one cluster. A table that had yet to be made is left out, and so is one that had been deleted.
+// planSecond takes the timelines of one cluster. It names the tables that it leaves out, since they had yet to be made or had been deleted.
 func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
-	chosen, missing, ended := map[string]timeline{}, map[string]error{}, map[string]bool{}
+	chosen, missing, ended, later := map[string]timeline{}, map[string]error{}, map[string]bool{}, map[string]bool{}
 	for _, t := range timelines {
 		switch {
 		case t.holds(at):
 			chosen[t.TableName] = t // of two, control too takes the later
-		case t.CreationDateTime > float64(at):
+		case !t.madeBy(at):
+			later[t.TableName] = true
+		case t.latest() == 0 && t.Ended && (t.TurnedOff || at <= t.GoneAfter):
+			missing[t.TableName] = errors.New("its recovery may have been on then, but ended with no time that can be restored. Leave it out with --tables")
 		case t.TurnedOff && t.latest() < at:
 			missing[t.TableName] = fmt.Errorf("its recovery was turned off before %v. Leave it out with --tables, or restore it to an earlier time", at)
 		case t.Ended && t.latest() < at && at <= t.GoneAfter:
@@ -173,6 +176,7 @@ func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
 	for _, name := range slices.Sorted(maps.Keys(chosen)) {
 		delete(missing, name)
 		delete(ended, name)
+		delete(later, name)
 		t := chosen[name]
 		plan.tables = append(plan.tables, tableRestore{
 			name: name + suffix, call: "RestoreTableToTimeWithSettings",
@@ -183,6 +187,10 @@ func planSecond(timelines []timeline, at second, suffix string) *restorePlan {
 	if names := slices.Sorted(maps.Keys(ended)); len(names) > 0 {
 		plan.answer["LeftOut"] = names
 		fmt.Fprintf(os.Stderr, "These are left out, since they had been deleted: %s.\n", someOf(names))
+	}
+	if names := slices.Sorted(maps.Keys(later)); len(names) > 0 {
+		plan.answer["CreatedLater"] = names
+		fmt.Fprintf(os.Stderr, "These are left out, since they were created later, unless control's clock was fast: %s.\n", someOf(names))
 	}
 	return plan
 }

@@ -23,6 +23,9 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 	off.TurnedOff = true
 	outlived := old
 	outlived.GoneAfter = 400
+	unbased := timeline{TableName: "brief", Cluster: "ours", Own: true, CreationDateTime: 300, Ended: true, GoneAfter: 400}
+	misdated := guilds // by a control process whose clock was fast
+	misdated.CreationDateTime, misdated.Listed = 9999, 491
 	for _, c := range []struct {
 		at        second
 		timelines []timeline
@@ -32,6 +35,14 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 		{latest, []timeline{players, off}, "9000 ours [players] lacking [old]"},
 		{400, []timeline{players, outlived}, "400 ours [players] lacking [old]"},
 		{401, []timeline{players, outlived}, "401 ours [players] lacking []"},
+		{299, []timeline{players, unbased}, "299 ours [players] lacking [] gone <nil> later [brief]"},
+		{350, []timeline{players, unbased}, "350 ours [players] lacking [brief]"},
+		{401, []timeline{players, unbased}, "401 ours [players] lacking [] gone [brief]"},
+		{latest, []timeline{lost, unbased}, "300 lost [players] lacking []"},
+		{490, []timeline{players, misdated}, "490 ours [players] lacking [] gone <nil> later [guilds]"},
+		{495, []timeline{players, misdated}, "495 ours [players] lacking [guilds]"},
+		{8995, []timeline{players, misdated}, "8995 ours [players] lacking [guilds]"},
+		{600, []timeline{misdated, staging}, "600 ours [guilds] lacking []"},
 		{150, []timeline{players, off}, "150 ours [old players] lacking []"},
 		{latest, []timeline{ended(players), ended(guilds)}, "8990 ours [guilds players] lacking []"},
 		{latest, []timeline{players, table("stuck", "ours", 100, 200)}, "stuck can be restored only up to"},
@@ -57,6 +68,7 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 				names = append(names, table.name)
 			}
 			got = fmt.Sprintf("%d %s %v lacking %v", at, plan.tables[0].in["SourceCluster"], names, slices.Sorted(maps.Keys(plan.missing)))
+			got += fmt.Sprintf(" gone %v later %v", plan.answer["LeftOut"], plan.answer["CreatedLater"])
 		}
 		if !strings.Contains(got, c.want) {
 			t.Errorf("at %d: got %q, want %q", c.at, got, c.want)

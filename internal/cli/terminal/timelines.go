@@ -26,12 +26,18 @@ type timeline struct {
 	Ended            bool   // the table was deleted, or its recovery was turned off
 	TurnedOff        bool   // the latter
 	GoneAfter        second `json:",omitempty"` // the last in which a deleted table may have existed
+	Listed           second `json:",omitempty"` // when the store first knew of it, by the nodes' clocks
 	Cluster          string
 	Own              bool // that is the cluster which was asked
 }
 
 func (t timeline) holds(at second) bool {
 	return slices.ContainsFunc(t.Windows, func(w window) bool { return w.First <= at && at <= w.Last })
+}
+
+// madeBy reports whether any clock says that the table had been made by then. Its creation's date is control's, which may have been fast.
+func (t timeline) madeBy(at second) bool {
+	return t.CreationDateTime <= float64(at) || t.Listed != 0 && t.Listed < at || len(t.Windows) > 0 && t.Windows[0].First <= at
 }
 
 // latest returns zero if nothing can be restored yet.

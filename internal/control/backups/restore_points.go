@@ -59,7 +59,7 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 				list.Timelines = append(list.Timelines, &wire.Timeline{
 					Table: name, TableId: t.Table.Id, CreatedMs: t.Table.CreatedMs, Tags: t.Table.Tags, Windows: windowsOf(t),
 					Ended: t.Ending != wire.ShippedTable_NOT_ENDED, TurnedOff: t.Ending == wire.ShippedTable_TURNED_OFF, GoneAfterS: t.GoneAfterS,
-					Line: p.manifest.Line, Own: p.own,
+					ListedS: t.ListedS, Line: p.manifest.Line, Own: p.own,
 				})
 			}
 		}
@@ -157,9 +157,14 @@ type candidate struct {
 	second int64
 }
 
+// hasPast is false for a table that is listed only because it ended with nothing to restore.
+func hasPast(t *wire.ShippedTable) bool {
+	return t.Ending == wire.ShippedTable_NOT_ENDED || len(t.Windows) > 0
+}
+
 // choose never takes another cluster's table for one that this cluster has had, unless ours was restored from that cluster.
 func (q pointQuery) choose(others func() ([]*past, error)) (candidate, error) {
-	line, ours := q.wanted.Line, q.present != nil || len(q.own.byName[q.wanted.Table]) > 0
+	line, ours := q.wanted.Line, q.present != nil || slices.ContainsFunc(q.own.byName[q.wanted.Table], hasPast)
 	if q.own.isOf(line) || line == 0 && ours {
 		if q.own.manifest == nil && q.present.GetRecoveryDays() > 0 {
 			return candidate{}, status.Error(codes.Unavailable, "control has yet to read from the store what has been shipped")

@@ -153,12 +153,19 @@ func (s *Shipper) Run(ctx context.Context) {
 // round ships every table, or only those that are owed a round. It reports whether there is more to do at once.
 func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error) {
 	var sources []controller.Source
+	var endings []*wire.Table
 	var line uint64
 	var own bool
 	ended, last := map[uint64]wire.ShippedTable_Ending{}, s.Manifest()
 	if err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 		sources = c.Shipping.Sources(s.described)
 		line, own = c.Shipping.Line()
+		endings = c.Shipping.Endings()
+		for _, t := range endings {
+			if why := c.Shipping.Ending(t.Id); why != wire.ShippedTable_NOT_ENDED && shipped.Find(last, t.Id) == nil {
+				ended[t.Id] = why
+			}
+		}
 		for _, t := range last.GetTables() {
 			if why := c.Shipping.Ending(t.Table.Id); why != t.Ending && why != wire.ShippedTable_NOT_ENDED {
 				ended[t.Table.Id] = why
@@ -182,7 +189,7 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 		return false, nil
 	case s.store == nil:
 		return false, errors.New(noStore)
-	case last != nil && len(asked)+len(ended) == 0 && (!all || len(last.Tables) == 0 && !s.edits.any()):
+	case last != nil && len(asked)+len(ended)+len(endings) == 0 && (!all || len(last.Tables) == 0 && !s.edits.any()):
 		return false, nil
 	}
 	if last != nil {
@@ -194,7 +201,7 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 	} else if err != nil {
 		return false, err
 	}
-	return s.ship(ctx, last, sources, asked, ended)
+	return s.ship(ctx, last, sources, asked, endings, ended)
 }
 
 func (s *Shipper) begin(ctx context.Context, after uint64) (line, round uint64, err error) {
@@ -205,7 +212,7 @@ func (s *Shipper) begin(ctx context.Context, after uint64) (line, round uint64, 
 	return line, round, err
 }
 
-func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources, asked []controller.Source, ended map[uint64]wire.ShippedTable_Ending) (backlog bool, err error) {
+func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources, asked []controller.Source, endings []*wire.Table, ended map[uint64]wire.ShippedTable_Ending) (backlog bool, err error) {
 	line, number, err := s.begin(ctx, last.Round)
 	if err != nil {
 		return false, err
@@ -213,6 +220,11 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 	began, bases, edits := time.Now(), s.bases.sealed(), s.edits.peek()
 	r := shipped.NewRound(last, number, uint64(began.Sub(s.checked).Milliseconds()), s.date())
 	described, partitions := map[uint64]uint64{}, map[uint64][]controller.SourcePartition{}
+	for _, t := range endings {
+		if shipped.Find(last, t.Id) == nil {
+			r.Describe(t)
+		}
+	}
 	for _, t := range sources {
 		if described[t.ID] = t.Version; t.Table != nil {
 			r.Describe(t.Table)
@@ -260,7 +272,13 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 	}) {
 		time.AfterFunc(time.Second, s.Wake) // its base ended within this second
 	}
-	return r.Backlogged(), trouble
+	if len(endings) > 0 {
+		err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+			c.Shipping.ForgetEndings(endings)
+			return nil
+		})
+	}
+	return r.Backlogged(), cmp.Or(trouble, err)
 }
 
 // cover asks for every hash of the round's tables. It returns why some have no answer.

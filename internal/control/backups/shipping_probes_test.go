@@ -3,6 +3,7 @@ package backups
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,6 +127,55 @@ func TestADeletedTablesTimelineSaysUntilWhenItMayHaveExisted(t *testing.T) {
 				c.check(err)
 				if l := list.Timelines[0]; l.GoneAfterS < deleted || l.GoneAfterS > deleted+60 || (l.GoneAfterS > l.Windows[0].LastS) != (outage > 0) {
 					t.Errorf("after an outage of %v it was deleted in second %d, and its timeline is %v", outage, deleted, l)
+				}
+			})
+		})
+	}
+}
+
+func TestATableThatEndedWithNothingToRestoreIsListedForItsPeriod(t *testing.T) {
+	for _, how := range []struct{ storeDown, turnedOff bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newShippingCluster(t)
+			var storeDown atomic.Bool
+			c.bucket.Refuse = func(string, bool) bool { return storeDown.Load() }
+			change := func(s *Shipper, days uint32, deleted bool) {
+				c.check(s.m.decide(t.Context(), func(state *controller.Controller, now time.Duration) (err error) {
+					if deleted {
+						_, err = state.DeleteTable(now, c.origin().Call, "players")
+					} else {
+						_, err = state.UpdateTable(now, &wire.TableUpdate{Name: "players", RecoveryDays: &days})
+					}
+					return err
+				}))
+			}
+			listed := func(s *Shipper) []*wire.Timeline {
+				list, err := s.m.Pasts.ListTimelines(t.Context(), &wire.TimelinesRequest{OnlyOwn: true})
+				c.check(err)
+				return list.Timelines
+			}
+			var endedS int64
+			c.shipping(time.Hour, func(s *Shipper) {
+				time.Sleep(minute)
+				change(s, 0, false)
+				if time.Sleep(36 * time.Hour); len(listed(s)) > 0 {
+					t.Fatalf("%+v: its first history has not expired: %v", how, listed(s))
+				}
+				storeDown.Store(how.storeDown)
+				c.agent.down.Store(true) // so it gets no base
+				change(s, 1, false)
+				time.Sleep(2 * time.Hour)
+				change(s, 0, !how.turnedOff)
+				endedS = time.Now().Unix()
+			})
+			storeDown.Store(false)
+			c.shipping(time.Hour, func(s *Shipper) { // a successor
+				time.Sleep(23 * time.Hour)
+				if l := listed(s); len(l) != 1 || len(l[0].Windows) > 0 || !l[0].Ended || l[0].TurnedOff != how.turnedOff || l[0].ListedS == 0 || !how.turnedOff && l[0].GoneAfterS < endedS {
+					t.Errorf("%+v: it ended in second %d, and the timelines are %v", how, endedS, l)
+				}
+				if time.Sleep(3 * time.Hour); len(listed(s)) > 0 {
+					t.Errorf("%+v: after its period the timelines are %v", how, listed(s))
 				}
 			})
 		})

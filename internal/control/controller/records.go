@@ -30,6 +30,7 @@ const (
 	usageKey             = "usage"
 	decisionsPrefix      = "decisions/"       // a batch's number
 	earlierWritesPrefix  = "earlier-writes/"  // a table's name
+	endingPrefix         = "ending/"          // a table's ID
 	nodePrefix           = "node/"            // address
 	tablePrefix          = "table/"           // ID
 	partitionPrefix      = "partition/"       // table ID, first hash
@@ -187,6 +188,11 @@ func (s *Controller) load(r record) (err error) {
 	case key == shippingKey:
 		s.Shipping.record = new(wire.ShippingRecord)
 		return s.Shipping.record.UnmarshalVT(value)
+	case prefix+"/" == endingPrefix:
+		t := new(wire.Table)
+		if err = t.UnmarshalVT(value); err == nil {
+			s.Shipping.endings[t.Id] = t
+		}
 	case key == usageKey:
 		s.Usage.index = new(wire.UsageIndex)
 		return s.Usage.index.UnmarshalVT(value)

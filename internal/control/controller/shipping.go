@@ -1,18 +1,26 @@
 package controller
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
 
+// maxEndings bounds what the catalog keeps while the store is down.
+const maxEndings = 10_000
+
 // Shipping is the catalog's part in shipping tables' histories, which is small: how far each has got is known only to the store.
 type Shipping struct {
-	record *wire.ShippingRecord // nil until a round has begun
+	record  *wire.ShippingRecord   // nil until a round has begun
+	endings map[uint64]*wire.Table // whose recovery has ended, until a manifest is known to list them
 
 	founding uint64
 	random   *rand.Rand
@@ -25,15 +33,38 @@ type Shipping struct {
 //
 // Point-in-time recovery lets a table go back to any second, and so loses no good write to undo a bad one. It is off by default, as in
 // DynamoDB, since it needs a store, and every write is kept there. Turn it on for any table that a deploy could spoil. See journal/shipping-histories.md.
-func (s *Shipping) apply(now time.Duration, days *uint32, meta *wire.Table) error {
+func (s *Shipping) apply(now time.Duration, days *uint32, t *table, meta *wire.Table) error {
 	switch {
 	case days == nil || *days == meta.GetRecoveryDays():
 		return nil
 	case *days > wire.MaxRecoveryDays:
 		return invalid("a recovery period may be at most %d days", wire.MaxRecoveryDays)
+	case *days == 0:
+		s.noteEnding(t)
+	case meta.GetRecoveryDays() == 0 && len(s.endings) >= maxEndings:
+		return status.Errorf(codes.ResourceExhausted, "the recovery of %d tables has ended since the store of backups was last reached", len(s.endings))
 	}
 	meta.RecoveryDays, s.out.jobsChanged = days, true
 	return s.levels.Require(now, level.PointInTime)
+}
+
+// noteEnding keeps a table from being forgotten whose recovery began and ended between two manifests. Before the first, no time can be restored.
+func (s *Shipping) noteEnding(t *table) {
+	if id := t.Table.Id; t.Table.GetRecoveryDays() > 0 && s.record != nil {
+		s.endings[id] = s.tables.describe(t).CloneVT()
+		s.out.put(endingPrefix+keyspace.Format(id), s.endings[id])
+	}
+}
+
+// Endings returns the tables whose recovery has ended, and that no manifest may list yet. The caller must not change them.
+func (s *Shipping) Endings() []*wire.Table { return slices.Collect(maps.Values(s.endings)) }
+
+// ForgetEndings takes those that a manifest now lists.
+func (s *Shipping) ForgetEndings(listed []*wire.Table) {
+	for _, t := range listed {
+		delete(s.endings, t.Id)
+		s.out.delete(endingPrefix + keyspace.Format(t.Id))
+	}
 }
 
 // A Source is a table whose recovery is on.

@@ -174,7 +174,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if err := cmp.Or(s.cfg.check(meta), requireForImport(now, s.Levels, meta), s.cfg.requireForEncryption(now, s.Levels, update.GetEncrypted())); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.streams.apply(now, update.Stream, t, meta), s.Shipping.apply(now, update.RecoveryDays, meta)); err != nil {
+	if err := cmp.Or(s.streams.apply(now, update.Stream, t, meta), s.Shipping.apply(now, update.RecoveryDays, t, meta)); err != nil {
 		return nil, err
 	}
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {
@@ -217,6 +217,7 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 	}
 	if t.Table.Status != wire.Table_DELETING {
 		t.DeletedBy = call
+		s.Shipping.noteEnding(t)
 		s.lifecycle.beginDeleting(now, t)
 		t.markOrdered()
 	}

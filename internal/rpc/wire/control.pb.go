@@ -3262,6 +3262,7 @@ type Timeline struct {
 	Ended         bool                   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`                                                                        // the table was deleted, or its recovery was turned off
 	TurnedOff     bool                   `protobuf:"varint,20,opt,name=turned_off,json=turnedOff,proto3" json:"turned_off,omitempty"`                                              // the latter, and the table is not known to have been deleted since
 	GoneAfterS    int64                  `protobuf:"varint,21,opt,name=gone_after_s,json=goneAfterS,proto3" json:"gone_after_s,omitempty"`                                         // as in ShippedTable
+	ListedS       int64                  `protobuf:"varint,22,opt,name=listed_s,json=listedS,proto3" json:"listed_s,omitempty"`                                                    // likewise
 	Line          uint64                 `protobuf:"fixed64,7,opt,name=line,proto3" json:"line,omitempty"`                                                                         // of the cluster that had it
 	Own           bool                   `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`                                                                            // which is this one
 	unknownFields protoimpl.UnknownFields
@@ -3350,6 +3351,13 @@ func (x *Timeline) GetTurnedOff() bool {
 func (x *Timeline) GetGoneAfterS() int64 {
 	if x != nil {
 		return x.GoneAfterS
+	}
+	return 0
+}
+
+func (x *Timeline) GetListedS() int64 {
+	if x != nil {
+		return x.ListedS
 	}
 	return 0
 }
@@ -5234,7 +5242,7 @@ const file_control_proto_rawDesc = "" +
 	"\btable_id\x18\x05 \x01(\x06R\atableId\x124\n" +
 	"\tlast_link\x18\x06 \x01(\v2\x17.heatsink.v1.StoredPartR\blastLink\x12\x1d\n" +
 	"\n" +
-	"after_link\x18\a \x01(\x04R\tafterLink\"\xb7\x03\n" +
+	"after_link\x18\a \x01(\x04R\tafterLink\"\xd2\x03\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x06R\atableId\x126\n" +
@@ -5246,7 +5254,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"turned_off\x18\x14 \x01(\bR\tturnedOff\x12 \n" +
 	"\fgone_after_s\x18\x15 \x01(\x03R\n" +
-	"goneAfterS\x12\x12\n" +
+	"goneAfterS\x12\x19\n" +
+	"\blisted_s\x18\x16 \x01(\x03R\alistedS\x12\x12\n" +
 	"\x04line\x18\a \x01(\x06R\x04line\x12\x10\n" +
 	"\x03own\x18\b \x01(\bR\x03own\x1a8\n" +
 	"\x06Window\x12\x17\n" +

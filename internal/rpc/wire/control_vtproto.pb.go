@@ -983,6 +983,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.Ended = m.Ended
 	r.TurnedOff = m.TurnedOff
 	r.GoneAfterS = m.GoneAfterS
+	r.ListedS = m.ListedS
 	r.Line = m.Line
 	r.Own = m.Own
 	if rhs := m.Windows; rhs != nil {
@@ -3001,6 +3002,9 @@ func (this *Timeline) EqualVT(that *Timeline) bool {
 		return false
 	}
 	if this.GoneAfterS != that.GoneAfterS {
+		return false
+	}
+	if this.ListedS != that.ListedS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6708,6 +6712,13 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListedS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListedS))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.GoneAfterS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneAfterS))
 		i--
@@ -9464,6 +9475,9 @@ func (m *Timeline) SizeVT() (n int) {
 	}
 	if m.GoneAfterS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneAfterS))
+	}
+	if m.ListedS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListedS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17779,6 +17793,25 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GoneAfterS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedS", wireType)
+			}
+			m.ListedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListedS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -343,6 +343,8 @@ type ShippedTable struct {
 	Windows    []*RecoveryWindow      `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"` // oldest first. Only the last can be open
 	Ending     ShippedTable_Ending    `protobuf:"varint,3,opt,name=ending,proto3,enum=heatsink.v1.ShippedTable_Ending" json:"ending,omitempty"`
 	GoneAfterS int64                  `protobuf:"varint,10,opt,name=gone_after_s,json=goneAfterS,proto3" json:"gone_after_s,omitempty"` // if it was deleted: the last second in which it may have existed. Its windows may end long before
+	EndedMs    uint64                 `protobuf:"varint,11,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`            // the manifest's elapsed time when it ended. It stays for its period, so that a restore of all tables knows what it lacks
+	ListedS    int64                  `protobuf:"varint,12,opt,name=listed_s,json=listedS,proto3" json:"listed_s,omitempty"`            // when a manifest first had it, by the nodes' clocks, or zero. Its creation's date goes by control's alone
 	// The rest is for whoever ships the next round.
 	Cursors       []*ShippingCursor `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                                // of all hashes, in order, if the last window is open
 	PendingUs     uint64            `protobuf:"varint,5,opt,name=pending_us,json=pendingUs,proto3" json:"pending_us,omitempty"`          // is restorable once a later round has shipped all that the table has
@@ -408,6 +410,20 @@ func (x *ShippedTable) GetEnding() ShippedTable_Ending {
 func (x *ShippedTable) GetGoneAfterS() int64 {
 	if x != nil {
 		return x.GoneAfterS
+	}
+	return 0
+}
+
+func (x *ShippedTable) GetEndedMs() uint64 {
+	if x != nil {
+		return x.EndedMs
+	}
+	return 0
+}
+
+func (x *ShippedTable) GetListedS() int64 {
+	if x != nil {
+		return x.ListedS
 	}
 	return 0
 }
@@ -990,14 +1006,16 @@ const file_shipped_proto_rawDesc = "" +
 	"\x06pruned\x18\x04 \x03(\v2!.heatsink.v1.Ancestor.PrunedEntryR\x06pruned\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfc\x03\n" +
 	"\fShippedTable\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x125\n" +
 	"\awindows\x18\x02 \x03(\v2\x1b.heatsink.v1.RecoveryWindowR\awindows\x128\n" +
 	"\x06ending\x18\x03 \x01(\x0e2 .heatsink.v1.ShippedTable.EndingR\x06ending\x12 \n" +
 	"\fgone_after_s\x18\n" +
 	" \x01(\x03R\n" +
-	"goneAfterS\x125\n" +
+	"goneAfterS\x12\x19\n" +
+	"\bended_ms\x18\v \x01(\x04R\aendedMs\x12\x19\n" +
+	"\blisted_s\x18\f \x01(\x03R\alistedS\x125\n" +
 	"\acursors\x18\x04 \x03(\v2\x1b.heatsink.v1.ShippingCursorR\acursors\x12\x1d\n" +
 	"\n" +
 	"pending_us\x18\x05 \x01(\x04R\tpendingUs\x12#\n" +

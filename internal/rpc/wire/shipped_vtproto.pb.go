@@ -123,6 +123,8 @@ func (m *ShippedTable) CloneVT() *ShippedTable {
 	r.Table = m.Table.CloneVT()
 	r.Ending = m.Ending
 	r.GoneAfterS = m.GoneAfterS
+	r.EndedMs = m.EndedMs
+	r.ListedS = m.ListedS
 	r.PendingUs = m.PendingUs
 	r.UnbasedBytes = m.UnbasedBytes
 	r.Making = m.Making
@@ -520,6 +522,12 @@ func (this *ShippedTable) EqualVT(that *ShippedTable) bool {
 		return false
 	}
 	if this.GoneAfterS != that.GoneAfterS {
+		return false
+	}
+	if this.EndedMs != that.EndedMs {
+		return false
+	}
+	if this.ListedS != that.ListedS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1040,6 +1048,16 @@ func (m *ShippedTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ListedS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListedS))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.EndedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedMs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.GoneAfterS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneAfterS))
@@ -1739,6 +1757,12 @@ func (m *ShippedTable) SizeVT() (n int) {
 	}
 	if m.GoneAfterS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GoneAfterS))
+	}
+	if m.EndedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedMs))
+	}
+	if m.ListedS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ListedS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2922,6 +2946,44 @@ func (m *ShippedTable) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GoneAfterS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedMs", wireType)
+			}
+			m.EndedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedS", wireType)
+			}
+			m.ListedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListedS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
