@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"time"
 
 	"heatsink/internal/fairness/heat"
@@ -38,6 +39,7 @@ type call struct {
 	inTurn    bool          // see window.grantTurn
 	held      time.Duration // how long it had been looking for its leader when it last found one
 	unread    time.Duration // how long it may have waited for its router to wake
+	sentOn    time.Duration // when a node first answered that it doesn't lead, or zero
 
 	// Of the latest try:
 	to      target
@@ -77,9 +79,11 @@ func (c *call) probe() bool { return c.answer == nil && c.req.Kind == wire.Reque
 func (c *call) flow() queue.Flow { return queue.Flow{ID: c.req.Table, Hot: c.req.PaysFirst()} }
 
 // giveUp is when the call stops looking for a leader. A try that has found one may go on until the deadline.
+//
+// A hot key's call that is sent on by a leader which has handed over starts looking only then. Its wait at that leader was no search.
 func (c *call) giveUp() time.Duration {
 	if c.impatient() {
-		return min(c.began+queue.HotPatience, c.deadline-lastTry)
+		return min(max(c.began, c.sentOn)+queue.HotPatience, c.deadline-lastTry)
 	}
 	return c.deadline - lastTry
 }
@@ -157,6 +161,7 @@ func (r *Router) answered(c *call, reply *wire.Reply) {
 	}
 	if astray(reply) && !reply.SendAgain {
 		c.table.routes.disown(c.req.Hash, c.to)
+		c.sentOn = cmp.Or(c.sentOn, r.now)
 	}
 	if reply.Status == wire.Reply_NO_TABLE {
 		c.table.Drop()

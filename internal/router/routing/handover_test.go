@@ -1,0 +1,49 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/wire"
+)
+
+// handOver has "a" keep a hot key's read for longer than its patience, while it answers pings, and then send it on with these routes.
+func handOver(b *bench, told []*wire.Route) *tally {
+	table, hot := b.table(1), new(tally)
+	b.shedder.Hear(b.time, []*wire.HeatHint{{Table: 1, Hash: 7, Heat: 100}})
+	b.stuck = 1
+	b.send(table, 7, hot)
+	b.run(queue.HotPatience+5*ms, func() {})
+	b.stuck = 0
+	b.Receive(b.time, b.nodes["a"].stream, &wire.ReplyBatch{Replies: []*wire.Reply{{Id: 1, Status: wire.Reply_MISADDRESSED, Routes: told}}})
+	return hot
+}
+
+// Control moves leaders off a node whose queue is long, which is when requests have waited longest there (bug 840).
+func TestAHotKeysRequestFollowsAHandoverHoweverLongItHasWaited(t *testing.T) {
+	moved := route(1, keyspace.All, 1, "b", "a", "c")
+	moved.Term++
+	for name, told := range map[string][]*wire.Route{"the successor is named": {moved}, "it has yet to be elected": nil} {
+		b := newBench(10_000)
+		b.leaderless = true
+		hot := handOver(b, told)
+		if told == nil {
+			b.run(10*ms, func() {})
+		}
+		b.deposed = []*wire.Route{moved}
+		if b.run(time.Second, func() {}); hot.served != 1 {
+			t.Errorf("%s: %+v", name, hot)
+		}
+	}
+}
+
+func TestAHotKeysRequestIsGivenOnlyOneSearch(t *testing.T) {
+	b := newBench(10_000)
+	b.leaderless = true
+	hot := handOver(b, nil)
+	if b.run(time.Second, func() {}); hot.refused[wire.Refusal_UNREACHABLE] != 1 || hot.longest > 3*queue.HotPatience {
+		t.Errorf("%+v", hot)
+	}
+}
