@@ -67,3 +67,17 @@ func TestASteadyKeyThatIsFaintlySuspectKeepsItsPlaceInABacklog(t *testing.T) {
 		t.Errorf("its first write waited for %v", waited)
 	}
 }
+
+// A new leader has served no key yet, and has met too few of a crowd's to know it for one (bug 841).
+func TestANewLeadersFirstTokensDoNotGoToHotKeys(t *testing.T) {
+	n := newLone(10000, 500)
+	n.Lead(n.now, whole, n.now, nil)
+	for key := range uint64(300) {
+		req := write(100+key, 1)
+		req.Heat = 100
+		n.offer(req)
+	}
+	if waited := n.wait(t, player, 40); waited > 5*time.Millisecond {
+		t.Errorf("a bystander waited for %v, where a token takes 2 ms", waited)
+	}
+}
