@@ -43,7 +43,25 @@ func TestAHotKeysRequestIsGivenOnlyOneSearch(t *testing.T) {
 	b := newBench(10_000)
 	b.leaderless = true
 	hot := handOver(b, nil)
-	if b.run(time.Second, func() {}); hot.refused[wire.Refusal_UNREACHABLE] != 1 || hot.longest > 3*queue.HotPatience {
+	if b.run(time.Second, func() {}); hot.refused[wire.Refusal_BUSY] != 1 || hot.longest > 3*queue.HotPatience {
 		t.Errorf("%+v", hot)
+	}
+}
+
+func TestAHotKeyIsToldOfAnUnreachableLeaderOnlyOnceThatIsSuspected(t *testing.T) {
+	b := newBench(10_000)
+	table := b.table(1)
+	b.shedder.Hear(b.time, []*wire.HeatHint{{Table: 1, Hash: 7, Heat: 100}})
+	var before, stall, later tally
+	b.run(100*ms, b.offer(table, 7, 1000, &before))
+	b.paused = "a"
+	b.run(80*ms, b.offer(table, 7, 1000, &stall))
+	b.run(200*ms, b.offer(table, 7, 1000, new(tally)))
+	b.run(200*ms, b.offer(table, 7, 1000, &later))
+	if stall.refused[wire.Refusal_UNREACHABLE] != 0 || stall.refused[wire.Refusal_BUSY] == 0 {
+		t.Errorf("in the first 80 ms: %+v", stall)
+	}
+	if len(later.refused) != 1 || later.refused[wire.Refusal_UNREACHABLE] != 200 {
+		t.Errorf("later: %+v", later)
 	}
 }

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"heatsink/internal/rpc/liveness"
 	"slices"
 	"time"
 
@@ -76,13 +77,27 @@ func (r *Router) hold(c *call) {
 	}
 	if c.impatient() && r.now-h.began >= queue.HotPatience {
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash) // or a long outage would end with its requests held among the others
-		r.conclude(c, leaderless)
+		r.endSearch(c)
 		return
 	}
 	r.stats.Held++
 	for _, evicted := range h.held.Push(queue.Request{Flow: flow, Cost: 1}, c) {
 		r.stats.Evicted++
 		r.finish(evicted, evicted.outcome.instead(busy))
+	}
+}
+
+// endSearch refuses a call that may look for its leader no longer. A hot key's gives up sooner than a healthy node may
+// stall, or a handover may take. So it is told that its partition is unreachable only once the router suspects that, or it has gone in circles.
+func (r *Router) endSearch(c *call) {
+	to := c.table.routes.at(c.req.Hash)
+	h := r.holds[holdKey{c.table, to.route.Desc.Range()}]
+	silent := func(n *node) bool { return n != nil && n.silent(r.now, false) }
+	suspected := silent(to.leader) || h != nil && (silent(h.former) || r.now-h.began >= liveness.SuspectAfter)
+	if suspected || c.outcome.tries > freeTries || r.now >= c.deadline-lastTry {
+		r.conclude(c, leaderless)
+	} else {
+		r.conclude(c, tooSlow)
 	}
 }
 
@@ -114,7 +129,7 @@ func (r *Router) lookAtHold(h *hold) {
 	}
 	waited := r.now - h.began
 	for _, c := range h.held.Sweep(func(c *call) bool { return r.now >= c.giveUp() || c.impatient() && waited >= queue.HotPatience }) {
-		r.conclude(c, leaderless)
+		r.endSearch(c)
 	}
 	r.askRound(h)
 	if late := waited - r.account.Grace(); late >= lostAfter || late >= strangersFor && !h.known {

@@ -11,6 +11,7 @@ import (
 var (
 	unsent      = &wire.Reply{Status: wire.Reply_MISADDRESSED}
 	leaderless  = &wire.Reply{Status: wire.Reply_MISADDRESSED} // and it may wait no longer
+	tooSlow     = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: unreachable.RetryAfterMs}
 	unanswered  = &wire.Reply{Status: wire.Reply_UNKNOWN}
 	seen        = &wire.Reply{Status: wire.Reply_DONE}
 	noTable     = &wire.Reply{Status: wire.Reply_NO_TABLE}
