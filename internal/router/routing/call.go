@@ -39,7 +39,7 @@ type call struct {
 	inTurn    bool          // see window.grantTurn
 	held      time.Duration // how long it had been looking for its leader when it last found one
 	unread    time.Duration // how long it may have waited for its router to wake
-	sentOn    time.Duration // when a node first answered that it doesn't lead, or zero
+	sentOn    time.Duration // when a node first answered that it doesn't lead, or zero. See giveUp
 
 	// Of the latest try:
 	to      target
@@ -80,7 +80,8 @@ func (c *call) flow() queue.Flow { return queue.Flow{ID: c.req.Table, Hot: c.req
 
 // giveUp is when the call stops looking for a leader. A try that has found one may go on until the deadline.
 //
-// A hot key's call that is sent on by a leader which has handed over starts looking only then. Its wait at that leader was no search.
+// A hot key's call that is sent on by a leader which has handed over starts looking only then, since its wait at that leader was no search.
+// That wait counts for no more than its patience, or it could wait for a slow disk twice.
 func (c *call) giveUp() time.Duration {
 	if c.impatient() {
 		return min(max(c.began, c.sentOn)+queue.HotPatience, c.deadline-lastTry)
@@ -161,7 +162,7 @@ func (r *Router) answered(c *call, reply *wire.Reply) {
 	}
 	if astray(reply) && !reply.SendAgain {
 		c.table.routes.disown(c.req.Hash, c.to)
-		c.sentOn = cmp.Or(c.sentOn, r.now)
+		c.sentOn = cmp.Or(c.sentOn, min(r.now, c.began+queue.HotPatience))
 	}
 	if reply.Status == wire.Reply_NO_TABLE {
 		c.table.Drop()

@@ -22,7 +22,7 @@ func handOver(b *bench, told []*wire.Route) *tally {
 }
 
 // Control moves leaders off a node whose queue is long, which is when requests have waited longest there (bug 840).
-func TestAHotKeysRequestFollowsAHandoverHoweverLongItHasWaited(t *testing.T) {
+func TestAHotKeysRequestFollowsAHandoverThoughItHasWaitedForTheLastLeader(t *testing.T) {
 	moved := route(1, keyspace.All, 1, "b", "a", "c")
 	moved.Term++
 	for name, told := range map[string][]*wire.Route{"the successor is named": {moved}, "it has yet to be elected": nil} {
@@ -43,7 +43,7 @@ func TestAHotKeysRequestIsGivenOnlyOneSearch(t *testing.T) {
 	b := newBench(10_000)
 	b.leaderless = true
 	hot := handOver(b, nil)
-	if b.run(time.Second, func() {}); hot.refused[wire.Refusal_BUSY] != 1 || hot.longest > 3*queue.HotPatience {
+	if b.run(time.Second, func() {}); hot.refused[wire.Refusal_BUSY] != 1 || hot.longest > 2*queue.HotPatience+shortestProbeGap*4 {
 		t.Errorf("%+v", hot)
 	}
 }
