@@ -159,6 +159,7 @@ wrong answers don't suffer from that. Latencies do.
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
 - [the-routers-path](the-routers-path.md): stages, a deputy loop and outlines of expressions, and eight guesses that gained nothing
+- [the-idle-cores](the-idle-cores.md): what callers and cores wait for at the peak, and seven changes that did not help
 - [naps](naps.md): why threads that wait in the kernel had slowed a storm of retries, and their return
 - [huge-pages](huge-pages.md): collapsing memory afterwards, so that no request waits for the kernel to compact it
 - [gathered-writes](gathered-writes.md): an ordered layer before Pebble, the smaller savings on nodes, and where the time still goes

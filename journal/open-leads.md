@@ -7,11 +7,11 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - **At full size, [the questions about throttled writes](where-the-time-goes.md#what-stands-in-the-way) probably slow bystanders fourfold** at a third of the rate. That is inferred from packets, and has no marked test of its own. The calm's refusals at the whole rate are not traced to a node. The rig's machines that keep profiles leave archives of over 250 KB. No test on real processes covers standing aside, and its doubling times have not run on a cluster.
 - **A router on a poor host still falls behind** (F14). Among 600 nodes its lock is held for 80% of the time at 28,000 requests a second. Four loops on four cores have not been timed under a flood of handshakes. Routers give hot keys 40% of a window, so they refuse most once a round trip passes about 80 ms.
 - With [ambient lateness](ambient-lateness.md), bystanders' waits of over a second rose 5% in the scorecard's shapes with full links. Pools and large budgets were not scored again.
-- **Two things may have become worse with the latest changes to routers and nodes, and neither is traced.** On an idle machine, one failover of nine took 341 ms, and the rest up to 179, where `aec8214f`'s took 57 to 112. And at the peak 37 to 91 requests of 460,000 were refused, mostly as `unreachable`, against 4 to 32.
+- **A crash in a surge's first seconds can keep a bystander waiting for over 300 ms**, since [the new leader knows none of the old one's suspects](bugs/f841-a-new-leaders-first-tokens.md). The peak still refuses [a few writes of its busiest keys](bugs/f840-unreachable-with-no-fault.md) as `hot-key`.
 - Admission is still larger than in 0.4, and half-price reads added to it.
 - **Pools' targets are missed narrowly** in [keys that heat slowly](pools.md#results). Seats are blind behind a proxy for HTTP, to clients over about 2.5 ms away, and to the benchmarks' own game servers, which pick a router for each request. Batches, pages and transactions have no seats.
 - **A flood on an index's key** raises others' p99 3 to 4 times, and large batches 2.2 (F13). Two designs together reached 2.6 for the flood, but hold connections or refuse bursts. Nothing was tried for batches.
-- **The peak is about 1.8 times etcd's, and production's shape has gained nothing.** Sockets, syncs and scheduling are 60% of the nodes' CPU there, and a fifth of their switches between threads follow goroutines that end, which is untraced. At the peak 1.5 of nine cores are idle. A token still costs a transaction 1.4 times an update, against 1.2. `heatsink-lab calls` has not been rerun on an idle machine, and a `Query` of 400 KB does much of its work twice. No test guards the yield before a nap.
+- **The peak is about 1.8 times etcd's, and production's shape has gained nothing.** Sockets, syncs and scheduling are 60% of the nodes' CPU there. At the peak 1.5 of nine cores [wait for the gaps between batches](the-idle-cores.md). Starting a node's second loop later saved about 5% at 5,000 a second, and needs its p99 timed on a steady host. A token still costs a transaction 1.4 times an update, against 1.2. `heatsink-lab calls` has not been rerun on an idle machine, and a `Query` of 400 KB does much of its work twice. No test guards the yield before a nap.
 - On real processes, seats turn long waits into a few refusals: 16 to 56 in two shapes, from 0 to 7. At a budget of 100,000, waits come from one node's saturated thread.
 - `bench transactions --preset hot-pool` leaves two to four writes undecided in each run, with no fault, as it did before reservations.
 - A line's excess is refused within 100 ms only [once it has stood for seconds](thin-streams.md#what-it-misses).
@@ -20,7 +20,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - **Scenarios pass partly by their draws.** They make the escrow's deposits in no time. When those crossed the network, [six of the first 172 tests](founding.md#the-escrow-in-every-simulated-run) missed their limits. Any change that reshuffles them will meet such failures. Seed 313, outside CI's range, breaks a bystander's wait.
 - **A throttled write holds its connection for 5 to 10 ms**, where it was 1. A pool of 50 fills at 5,000 to 10,000 throttles a second, and a refusal costs 30 to 65 µs more. [The next design](checking-every-throttle.md#what-was-built) is for leaders to log denials by lot ahead of time.
 - In `write-storm`, bystanders' p99 rises 1.8 to 41 times. The target is 1.1.
-- During splits, about 1 hot write in 400,000 is `unreachable`, as in 0.4.
+- During splits, about 1 hot write in 400,000 was `unreachable`, as in 0.4. That has not been counted since F840's fix.
 - A flood of batches over budget is now decoded, and has not been timed.
 - `TestACrowdOfHotIndexKeysCostsOnlyItself` had 28 refusals once on overloaded cores, against a limit of 5. Alone it had 4.
 

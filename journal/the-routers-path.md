@@ -181,14 +181,14 @@ The later build is `c7c2b7fd` under `retries`, and `ce27a20c` elsewhere. The tou
 
 In the old build's first run of `retries` the host withheld 37 CPU-seconds, against at most 7 in any other run.
 
-**Bystanders' p99 is no worse.** Their single longest wait was longer in five pairs of six, though under 50 ms. The peak brings more refusals as `unreachable` than it did, which the old build also showed once with updates (53). We traced neither.
+**Bystanders' p99 is no worse.** Their single longest wait was longer in five pairs of six, though under 50 ms. The peak brings more refusals as `unreachable` than it did, which the old build also showed once with updates (53). We traced neither then. The refusals were [F840](bugs/f840-unreachable-with-no-fault.md).
 
-Because of the failover that took 341 ms, against a target of 300, each build ran six more, with `--surge 7s`. The old one took 57, 112, 70, 78, 58 and 63 ms, and the later one 63, 82, 91, **179**, 55 and 72. So the two slowest of eighteen were both the later build's. That is too few to tell, and we have no logs of them.
+Because of the failover that took 341 ms, against a target of 300, each build ran six more, with `--surge 7s`. The old one took 57, 112, 70, 78, 58 and 63 ms, and the later one 63, 82, 91, **179**, 55 and 72. So the two slowest of eighteen were both the later build's. That is too few to tell, and we have no logs of them. [Later runs](bugs/f841-a-new-leaders-first-tokens.md) showed the same tail in both builds.
 
 ## What stands in the way
 
 - **The floor is higher than we had it.** A load generator only signs, writes, reads and checks, and takes 46 to 50 µs for a request at the peak and 37 for a refusal. The router takes less than that. A third to a half of its time is the kernel's, on clients' sockets.
-- **The cluster uses 7.5 of its nine cores at the peak**, where etcd uses 8.1. One table has one thread on each node. We didn't trace the idle time.
+- **The cluster uses 7.5 of its nine cores at the peak**, where etcd uses 8.1. One table has one thread on each node. The idle time was [traced later](the-idle-cores.md).
 - **At 5,000 a second the nodes are seven tenths of the cost.** Control is 32 µs, mostly waking for its catalog's heartbeats. Beating less often would save perhaps 12, but changes its failover for a twentieth of a core in a whole cluster, so we left it.
 - **A refusal's 7 µs in the nodes** is a thousand logged inquiries a second. Longer gaps [have starved pools](checking-every-throttle.md#what-it-costs).
 - **Not timed:** the presets `nodes` and `streams`; four loops under a flood of handshakes; and [a build without the shared counters and the tables' lock](../experiments/router-path), which would bound what sharing still costs.
