@@ -137,7 +137,7 @@ func (r *Router) route(c *call) {
 	case c.table.Dropped():
 		r.conclude(c, noTable)
 	case r.now >= c.giveUp():
-		r.endSearch(c)
+		r.conclude(c, c.searchedInVain(r.now, r.holds))
 	case c.to.leader == nil || c.to.leader.silent(r.now, c.impatient()):
 		r.hold(c)
 	case c.outcome.withheld != nil:

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"heatsink/internal/rpc/liveness"
+	"heatsink/internal/rpc/wire"
 	"slices"
 	"time"
 
@@ -77,7 +78,7 @@ func (r *Router) hold(c *call) {
 	}
 	if c.impatient() && r.now-h.began >= queue.HotPatience {
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash) // or a long outage would end with its requests held among the others
-		r.endSearch(c)
+		r.conclude(c, c.searchedInVain(r.now, r.holds))
 		return
 	}
 	r.stats.Held++
@@ -87,18 +88,17 @@ func (r *Router) hold(c *call) {
 	}
 }
 
-// endSearch refuses a call that may look for its leader no longer. A hot key's gives up sooner than a healthy node may
+// searchedInVain returns the end of a call that may look for its leader no longer. A hot key's gives up sooner than a healthy node may
 // stall, or a handover may take. So it is told that its partition is unreachable only once the router suspects that, or it has gone in circles.
-func (r *Router) endSearch(c *call) {
+func (c *call) searchedInVain(now time.Duration, holds map[holdKey]*hold) *wire.Reply {
 	to := c.table.routes.at(c.req.Hash)
-	h := r.holds[holdKey{c.table, to.route.Desc.Range()}]
-	silent := func(n *node) bool { return n != nil && n.silent(r.now, false) }
-	suspected := silent(to.leader) || h != nil && (silent(h.former) || r.now-h.began >= liveness.SuspectAfter)
-	if suspected || c.outcome.tries > freeTries || r.now >= c.deadline-lastTry {
-		r.conclude(c, leaderless)
-	} else {
-		r.conclude(c, tooSlow)
+	h := holds[holdKey{c.table, to.route.Desc.Range()}]
+	silent := func(n *node) bool { return n != nil && n.silent(now, false) }
+	suspected := silent(to.leader) || h != nil && (silent(h.former) || now-h.began >= liveness.SuspectAfter)
+	if suspected || c.outcome.tries > freeTries || now >= c.deadline-lastTry {
+		return leaderless
 	}
+	return tooSlow
 }
 
 // found reports whether the requests have somewhere to go. After a split, that may be the holds of its pieces.
@@ -129,7 +129,7 @@ func (r *Router) lookAtHold(h *hold) {
 	}
 	waited := r.now - h.began
 	for _, c := range h.held.Sweep(func(c *call) bool { return r.now >= c.giveUp() || c.impatient() && waited >= queue.HotPatience }) {
-		r.endSearch(c)
+		r.conclude(c, c.searchedInVain(r.now, r.holds))
 	}
 	r.askRound(h)
 	if late := waited - r.account.Grace(); late >= lostAfter || late >= strangersFor && !h.known {
