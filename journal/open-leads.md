@@ -96,7 +96,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - An import of 400 KB items took 3.0 s on a busy machine, against the 1.3 s in `docs/performance.md`. It now makes its table and checks every item first. Time it again.
 - A cluster of 0.4 that lost its catalog within a second of its first start waited for an operator.
 - `backup-sets delete` of a failed set is refused while another set is being made.
-- Seed 24000000034 is marked F9 for its symptom alone: a write took 3.0 s, and why its router's backlog drained only 1.1 s after a pause is not traced.
+- At `7c705abd`, seed 24000000034 was marked F9 for its symptom alone: a write took 3.0 s, and why its router's backlog drained only 1.1 s after a pause is not traced.
 
 ## Not tried
 

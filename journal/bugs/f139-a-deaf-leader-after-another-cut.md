@@ -11,4 +11,4 @@ With 7 s between the faults it was 1.05 s. Nothing was lost or refused: `e2e/scr
 
 **In the simulation.** Shorter [gaps between inquiries](../checking-every-throttle.md#what-was-built) reshuffled seed 1000620092 into this shape, and a later change reshuffled it out again. The follower whose cut had ended 1.5 s earlier gave the deaf leader up after 1.0 s, and the other after 0.35 s. A quiet key's writes stopped for 1.8 s.
 
-A [change to baselines](../slow-crowds-with-pools.md) reshuffled seed 22 into it, and that seed is marked. The leader turns deaf 3 s after a follower's cut, both followers give it up after 1.1 to 1.2 s, and a quiet key's writes stop for 1.6 s. They had all been admitted. Of 400 other seeds, 850240 alone broke that promise, with the change and without.
+A [change to baselines](../slow-crowds-with-pools.md) reshuffled seed 22 into it, and a later change out of it again. The leader turns deaf 3 s after a follower's cut, both followers give it up after 1.1 to 1.2 s, and a quiet key's writes stop for 1.6 s. They had all been admitted. Of 400 other seeds, 850240 alone broke that promise, with the change and without.

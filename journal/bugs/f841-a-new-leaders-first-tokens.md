@@ -22,8 +22,6 @@ Those that we traced waited at the hot partition's ceiling of 500 a second, whic
 
 **On real processes the gain is within the noise.** Twelve runs each as above, on a host that withheld much CPU, had a median of 208 ms without the fix (62 to 399), and 186 with it (24 to 478).
 
-@@MEASURED@@
-
 **What is left** is the second cause, which is a case of [F9](f9-bystanders-that-wait.md). The leader would have to pass its suspects on, to routers or to followers, before it fails.
 
 **Test.** `TestANewLeadersFirstTokensDoNotGoToHotKeys`.

@@ -334,5 +334,5 @@ A partition that is asked for more than its own slice is still refused, which is
 
 ## A leader that fails twice and stays
 
-Seed 24000000034 is marked for a write that took 3.0 s. Its leader had a bad network for 1.7 s, and half a second later was paused for 0.7 s. No successor was elected.
+Until it was reshuffled, seed 24000000034 was marked for a write that took 3.0 s. Its leader had a bad network for 1.7 s, and half a second later was paused for 0.7 s. No successor was elected.
 The write spent 29 ms on that node and the network, so it waited at its router. That router's backlog for the node drained 1.1 s after the pause, and the other two routers' 0.3 and 0.8 s after it. Why they took so long was not traced.

@@ -75,4 +75,4 @@ After reserves came to go by what is being minted, a tester cut off, paused or k
 
 ## A seed that shows it
 
-After the changes to founding and to inquiries had reshuffled the seeds, 9000000046 met what is left. Three narrow pieces of one table kept their majorities while under 5% of its hashes had a leader, and their probes were refused as `table-budget` for 5 s. Since then other seeds have taken its place, most recently 9000000007, whose narrow pieces are refused as `table-budget` or `busy` in the same way. That one is marked in `knownSeeds`, and its other checks still count.
+After the changes to founding and to inquiries had reshuffled the seeds, 9000000046 met what is left. Three narrow pieces of one table kept their majorities while under 5% of its hashes had a leader, and their probes were refused as `table-budget` for 5 s. Since then other seeds have taken its place, most recently 9000000047, whose narrow pieces are refused as `table-budget` or `busy` in the same way. That one is marked in `knownSeeds`, and its other checks still count.

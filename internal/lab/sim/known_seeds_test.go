@@ -21,10 +21,8 @@ type knownFailure struct {
 // knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
-	22:          {"F139", StaysUp},
-	5000900016:  {"F9", NotKeptWaiting},
-	9000000007:  {"H14", MajorityHasTokens},
-	24000000034: {"F9", NotKeptWaiting},
+	5000900016: {"F9", NotKeptWaiting},
+	9000000047: {"H14", MajorityHasTokens},
 }
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
