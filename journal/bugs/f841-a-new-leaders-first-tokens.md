@@ -24,4 +24,6 @@ Those that we traced waited at the hot partition's ceiling of 500 a second, whic
 
 **What is left** is the second cause, which is a case of [F9](f9-bystanders-that-wait.md). The leader would have to pass its suspects on, to routers or to followers, before it fails.
 
+On the way, seed 21000000013 once refused a bystander as `partition-ceiling` after 59 ms, with two nodes in trouble. Other changes reshuffled it before it was traced, so we can't say that this fix had no part in it.
+
 **Test.** `TestANewLeadersFirstTokensDoNotGoToHotKeys`.
