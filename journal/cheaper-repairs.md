@@ -101,6 +101,7 @@ The survivors' CPU crept from 10 cores to about 14 of their 16, in both builds, 
 A small copy of that run on a busy machine showed the files that a read must search rising from 3 to 63 in 20 s, while compactions had under 15% of the CPU. Each read then costs more, and requests queue for a runner, which counts as "execute".
 We think that one compaction, gathering values from a hundred blob files, held up those of the top level, while memtables of 1 to 4 MiB added one to three layers a second. Memtables of 256 MiB would add one in 45 s.
 **That last step is only reasoned**, and we didn't play the same traffic for as long without a rebuild. The next thing to do is that, with `heatsink_node_read_amplification` recorded, and a cache of production's size under a cgroup.
+That [proved to be half of it](bugs/f830-flushes-pile-up-behind-one-compaction.md). The rest was that [senders took the cache](bugs/f831-slow-snapshots-take-the-cache.md).
 
 The stage "disk" is only the wait for a sync. A read of the disk counts as "execute" too, so the earlier stalls of 47 to 68 ms "not on the disk" may have been either that or this.
 

@@ -419,6 +419,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H930](h930-a-schedule-that-starts-too-soon.md) | a scheduled backup set that began before control had caught up was skipped, or kept for good | fixed |
 | [F830](f830-flushes-pile-up-behind-one-compaction.md) | flushes piled up behind one long compaction, and every read grew dearer | fixed |
 | [F831](f831-slow-snapshots-take-the-cache.md) | slow snapshots took a node's whole cache | fixed |
+| [F832](f832-a-lost-zone-is-rebuilt-slowly.md) | a lost zone is rebuilt at 20 to 40 MB a second, and bystanders are slowed meanwhile | **open** |
 | [F840](f840-unreachable-with-no-fault.md) | hot keys' requests were refused as `unreachable` when a leader moved, or was slow for 30 ms | fixed |
 | [F841](f841-a-new-leaders-first-tokens.md) | a new leader gave its first tokens to hot keys, ahead of the bystanders who had waited for it | fixed |
 

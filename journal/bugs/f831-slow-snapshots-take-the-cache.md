@@ -15,6 +15,8 @@ It takes memtables that fill within seconds, so a small cache or heavy writes. A
 
 Closing the iterator after a time was rejected without a trial: a receiver that stalls can hold its sender inside one visit for 10 s.
 
+With both fixes, writes' p99 during the rebuild [fell from 630 and 1,168 ms to 21 and 44](f832-a-lost-zone-is-rebuilt-slowly.md#the-runs).
+
 **Cost.** One more copy of each byte, about 1 MiB for each view that is being read, and eight times as many seeks.
 
 **Test.** `TestViewsThatRestKeepNoFlushedMemTableInTheCache`, which fails without the fix.

@@ -158,6 +158,20 @@ func TestARepairDoesMoreHarmOnlyToMeetItsDeadline(t *testing.T) {
 	}
 }
 
+// A lost zone of production's size is always due at 50 MB a second.
+func TestALostZoneIsRebuiltInTimeWithinTwiceTheCalm(t *testing.T) {
+	if knownbug.Fails(t, "F832", `it took \d+ MB/s, and the p99 went`) {
+		return
+	}
+	const due = 50 * mb
+	m, calm := repairing(80*mb, time.Millisecond)
+	m.run(onset)
+	m.SetDuePace(due)
+	if p99, got := m.run(time.Minute); got[SendingSnapshots] < due || p99 > max(2*calm, 10*time.Millisecond) {
+		t.Errorf("it took %.0f MB/s, and the p99 went from %v to %v", got[SendingSnapshots]/mb, calm, p99)
+	}
+}
+
 // A zone's loss slows requests by itself, since the survivors lead more and each write waits for both of its replicas.
 func TestARepairSoonLearnsThatRequestsAreSlowWithoutIt(t *testing.T) {
 	m, _ := repairing(400*mb, time.Millisecond)
