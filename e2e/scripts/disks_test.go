@@ -1,6 +1,10 @@
 package scripts
 
-import "testing"
+import (
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+)
 
 func TestControlStartsOnAFullDiskThoughItsClaimIsDamaged(t *testing.T) {
 	play(t, "disks/damaged_claim_stops_a_start_on_a_full_disk.py", "--catalog")
@@ -37,4 +41,10 @@ func TestAStalledControlProcessHandsOver(t *testing.T) {
 
 func TestEveryReaderSeesTheLatestWrites(t *testing.T) {
 	replay(t, "disks/latest_writes_are_missed.py")
+}
+
+// It has found nothing wrong, and takes two minutes.
+func TestSlowRefillsAndBackupsSeeOneMoment(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	play(t, "disks/slow_copies_see_one_moment.py")
 }

@@ -187,6 +187,24 @@ func TestNoLeadOfTheClocksMakesARestoreWrong(t *testing.T) {
 	})
 }
 
+func TestOperatorsAreToldOfALeadUntilItHasPassed(t *testing.T) {
+	tellClockStory(t, "20m", 0, func(s *clockStory) {
+		s.elect(func() {
+			s.pass(5*minute, 0, 0)
+			s.pass(2*minute, 20*minute, 0)
+			for _, stage := range []struct {
+				lasts time.Duration
+				told  bool
+			}{{10 * minute, true}, {13 * minute, false}} {
+				s.pass(stage.lasts, 0, 0)
+				if lag, heldUp := s.Lag(), s.HeldUp(); lag.Behind >= 10*minute != stage.told || len(heldUp) > 0 != stage.told {
+					s.Errorf("after another %v: %+v, and it says %q", stage.lasts, lag, heldUp)
+				}
+			}
+		})
+	})
+}
+
 func TestAWindowThatEndsWhileClocksAreAheadKeepsNoFalseEnd(t *testing.T) {
 	for name, away := range map[string]time.Duration{"in one term": 0, "while control is down": 3 * minute} {
 		for _, early := range []time.Duration{0, 10 * minute} {
