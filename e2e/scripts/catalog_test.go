@@ -49,3 +49,7 @@ func TestARunningRouterRejectsNoKeyBesideAnEmptyCatalogAndEmptyNodes(t *testing.
 func TestAKilledFollowerResumesThoughItsDatabaseIsAhead(t *testing.T) {
 	play(t, "catalog/killed_follower_must_join_anew.py")
 }
+
+func TestTrustDisksPassesNoOldCatalogThatIsJustStarting(t *testing.T) {
+	replay(t, "catalog/trust_disks_races_an_old_catalog.py")
+}
