@@ -125,3 +125,59 @@ Each seed was run.
 - **F134 and F60** lost their marks and assert the same or more. F60's control now answers `GetMaps`, so beside control of 0.4 that bug remains, as the runbook says.
 - **F10's test of writes in doubt** asked admission to serve them. Its replacement asks that they be decided soon, which is the promise.
 - **The rest** follow new signatures, or add to what they compare. The scripts' rigs set the ceiling of 500 that was the default, so their load is the same.
+
+## Clocks, following, usage and the other changes since `7c705abd`
+
+A model that wrote none of them read every change to a test, and ran each seed and test whose mark had changed.
+
+### Wrongly weaker, and mended
+
+`TestSecondsAreNotRestorableWhileWritesAreDatedAhead` gave way to stories that judge every second on offer, which is stricter about restores. But only the old test asked that the lag and `status` tell of a lead. `TestOperatorsAreToldOfALeadUntilItHasPassed` now does, and fails if that line is left out.
+
+### Weaker, for a reason
+
+| test | verdict |
+|---|---|
+| the README's list of bugs | It had to equal `known-issues.md`. It must now link there, and name only open bugs and every wrong answer. No wrong answer is open, so that last part checks nothing yet. |
+| slow clocks | Two hours of slowness had to cost no second, and a clock that was surely slow told of no lead. They now cost the seconds that they show again, since nothing tells them from clocks that were put right (D781). |
+| `TestARunDoesNotReportSuccessIfAnotherBeganAsItEnded` | The first run now succeeds. Its replacement asks that none of the second's writes lands, which the fence makes true. |
+| `zones`, of the outside checker | It no longer moves replicas by hand, which kept two in one zone. Other scenarios still do. |
+
+### Marks
+
+| mark | verdict |
+|---|---|
+| seed 9000000047, H14 | It fits. Narrow pieces have three replicas and a leader, and are refused for want of tokens. No other promise breaks. |
+| seed 5000900016, F9 | It still fits: one bystander waits 1.6 s for tokens. |
+| seed 22, F139, since unmarked | It had the symptom, but perhaps not the cause. The follower that gave the deaf leader up last had never been cut off, and another had restarted 1.7 s before. So a deaf leader may be able to stop writes for 1.6 s with no earlier cut. |
+| seeds 22, 9000000007 and 24000000034 | They pass, after a reshuffle and with no fix. The last two are no longer run. |
+| D880, D883 and F832 | Each fails as its entry says: the first two in 300 runs of 300, and the third with the same figures each time. |
+
+### As strict, or stricter
+
+- **The two edits to the test of old folders** (`bf2445fe`, `e87792d3`). One compares the answer that said `ACTIVE`, field for field as before. The other adds a wait that is also a check, after the survey against the old release's answers.
+- **The importer's tests of leases** became tests of the fence. A held write that could fill an empty key may now never land, and an early write of the application is refused where it was only noticed.
+- **The script for clocks that were ahead** adds a short lead and a table whose recovery ends, and still wants the right seconds restored.
+- **Pruning** must still spare what a reader needs, and must now remove the rest.
+- **The test of memory in a catch-up** keeps its size and limit. Its longer grace changes nothing on three nodes.
+- **The outside checker** adds streams and restores to old scenarios, and rolls an upgrade all the way back.
+- **The rest** follow new names, signatures or wording.
+
+### Whether the new tests fail by chance
+
+On cores that were several times oversubscribed, the clocks' stories passed 300 times, the store's two new tests 40 times, and those of following and usage twice. We found no fixed sleep or target of speed that decides one.
+`TestTablesAreRestoredToAnySecondOfSplitsCrashesAndAnOutageOfTheStore` passed 8 times. It wants every second after a restart of control, so what is left of D883 could fail it.
+
+### The same changes on real processes
+
+| what | result |
+|---|---|
+| refills and backups at 2 to 4 MiB a second, under overwrites, deletes, splits, merges and kills (`slow_copies_see_one_moment.py`) | Each partition key was of one moment, and the replicas agreed. Our first check wanted one moment for the whole table, which backups don't promise. |
+| closing a table 8 times under transactions and combined writes, after a rolling upgrade from 0.4 | No write that was sent after the tag was served, and no refused one counted. Reads, a backfill and the other tables went on. Nothing expired until it opened. |
+| nine scenarios of the outside checker, three with the race detector | No lost write, wrong answer or race. Four broke promises of time or service on saturated cores. P48 broke once, falsely: two merges at once made a partition too large for the ceiling, and it split again at the same hash. |
+| the nodes' cadence of reports | Control missed a node 26 times in six of those, each time for a fault of that node. |
+| D711 | `trust_disks_races_an_old_catalog.py` gets the old copy served before the fix, in rounds 3 and 9 of two runs. After it, 40 rounds don't. |
+| H712 | Splits during a sealed stop beside a dead node left a partition waiting in 1 round of 12 before the fix, and in none of 46 after it. |
+| D780 | 827 writes that changed nothing, made amid kills and splits, all got their first answers after a restore. |
+| D782 | 6,000 records with random line ends, quotes and encodings arrived unchanged, also between invalid ones. |
+| H710 | Real power cuts set no store aside. They can't be aimed at its window, so that says little of the fix. |

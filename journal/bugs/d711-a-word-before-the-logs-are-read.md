@@ -6,4 +6,4 @@
 
 **Fix.** Such a word is dropped if the log is known to be old. The process goes on waiting, and the next `trust-disks` names it.
 
-**Test.** `TestAWordThatComesBeforeTheLogsAreReadPassesNoOldCopy` gives the word first. The race itself was not reproduced on real processes.
+**Test.** `TestAWordThatComesBeforeTheLogsAreReadPassesNoOldCopy` gives the word first. `e2e/scripts/catalog/trust_disks_races_an_old_catalog.py` shows the race itself on real processes, within ten rounds before the fix.
