@@ -20,6 +20,8 @@ There was a second way, on a host that withheld CPU. A node that is silent for 3
 
 **What it costs.** Around a handover, a hot key's request can hold its connection for 30 ms longer before it is refused.
 
+**On real processes** only the first part has been run, without its bound. Four handovers at the peak were logged, and none brought an `unreachable`. Runs on a starved host still had up to 593, which the second part is meant to rename.
+
 **What is left.** The peak still refuses some requests as `hot-key`, and under a starved host as `busy`. Most are writes of a key whose 16 or more earlier ones have had no answer for 30 ms, and some meet a new leader's empty ceiling. That is the price of hot keys' never waiting.
 A node that is frozen for over 130 ms is still `unreachable` to them, since a router can't tell that from a fault.
 
