@@ -50,4 +50,4 @@ Neither fix helps them. With `--parts backfill,restore --mb 1000 --memory 95 --r
 | After | 29.3 | 2.08 | 18,300 | 1.21 |
 | Target | 45 | 2 | 49,500 | 2 |
 
-A restore's nodes each loaded 8 MB a second as leaders, and wrote 85 to 100, with the allowance at 22 to 35. The slower backfill had an allowance of 53 to 88 MB a second, and the quicker one 184 or more.
+A restore's nodes each loaded 8 MB a second as leaders, and wrote 85 to 100, with the allowance at 22 to 35. The slower backfill had an allowance of 53 to 88 MB a second, and the quicker one was at 184 as it ended. We don't know whether that is chance or a cost of the fixes.

@@ -94,6 +94,11 @@ The sum of a leader's queues still has no bound of its own, and no run had more 
 
 It saved nothing, presumably since the peak comes when the live heap is largest, and the limit is then highest too. All four runs passed. They ran on fewer cores than those above, and so don't show that the test can be relied on.
 
+**Measured again for 0.5**, on seven busy cores. In the test above the node that caught up peaked at 596 MiB, and the others, which had only taken the writes and sent them on, at 665 and 671. So most of it is not the catch-up's.
+
+With six nodes and a cache of 32 MiB, a zone that had missed 0.4 GB caught up in 4 s, and no node passed 233 MiB. With 2.2 GB it took 17 s, and 287 MiB. The returning nodes each used about 1.6 cores throughout and the others next to none, and nothing was late.
+So the 90 s that [4.4 GB once outlasted](../cheaper-repairs.md#on-real-processes) were probably for want of CPU. `TestAZoneThatIsTenTimesAsFarBehindCatchesUpInTheSameMemory` allows the cache and 384 MiB at both 0.4 and 4.4 GB. Only its smaller case has been run.
+
 ## Compactions' debt
 
 **How it showed.** Once 200 flushes wait for a compaction, Pebble stalls every write of every partition, and nothing was refused before that.
