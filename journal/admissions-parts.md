@@ -36,17 +36,21 @@ Each met the quick tests of `fairness` alone. The simulation's tests take 43 min
 | A shape made for it | The flat queue at a ceiling: 474 of another table's 3,667 requests took over a second, where none had. **No test guards it** |
 | Earlier trials, not repeated | `Unshed`, a lone key's watermark, bursts' weight, risen prices, and the spacing of a key's requests |
 | Not told apart from others of its group, or not played | The busy keys' band; the line of large items; a growing line; withheld reads; keys below their share; mildness by price, and beside announced keys; the cap on a rank with no surplus |
-| **Nothing; deleted** | Steady keys' own line, and a narrower margin of growth for fast keys |
+| Only a budget of 10,000 | The narrower margin of growth for fast keys: see below |
+| **Nothing; deleted** | Steady keys' own line |
 | Nothing; kept | Large suspects' line, and two conditions on refusing keys for a late node's sake |
 
 The last three changed no digit, even in two new shapes with skewed keys on full links. So the simulation probably never reaches them, and says nothing either way. Each is a few lines, and real processes do [refuse keys for a late node](ambient-lateness.md).
 
-**So the rules were not the slack.** Two of 45 went, for six lines. The rest came from what was written twice: a heap of our own where a library's B-tree does, six ways to walk the keys that are led here, two endings for admitting an item and a page, two surcharges, and a copy of the message that lists busy keys.
+**One deletion was a mistake.** No test, and no shape at a budget of 2,000 or less, needed the margin for fast keys, so it went. Then `heating300` at 10,000 refused 113 of the players' requests and kept 73 waiting over a second, where it had done neither. Only there does a crowd's key come over 25 times a second. The rule is back, with a test. Steady keys' line changed no digit in that run.
+A rule that changes no digit has probably not been reached, and that is no evidence against it.
+
+**So the rules were not the slack.** One of 45 went, for three lines. The rest came from what was written twice: a heap of our own where a library's B-tree does, six ways to walk the keys that are led here, two endings for admitting an item and a page, two surcharges, and a copy of the message that lists busy keys.
 
 | lines, without tests | 0.4 | before | after |
 |---|--:|--:|--:|
 | `admission` | 2,734 | 2,823 | 2,716 |
 | `budget` | 2,571 | 2,571 | 2,560 |
-| `heat` | 2,028 | 2,121 | 2,118 |
+| `heat` | 2,028 | 2,121 | 2,121 |
 
-Of `admission`'s fall, 16 lines have only moved: the node's level, earlier, and a method that only tests call. In bytes it is still 2% larger than in 0.4. What `heat` has gained is the 107 lines that [ration ranks to routers](routers-lock.md), which decide no request.
+Of `admission`'s fall, 16 lines have only moved: the node's level, earlier, and a method that only tests call. In bytes it is still 2% larger than in 0.4, and a later fix for failovers has added four lines. What `heat` has gained is the 107 lines that [ration ranks to routers](routers-lock.md), which decide no request.

@@ -6,20 +6,20 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 - **At full size, [the questions about throttled writes](where-the-time-goes.md#what-stands-in-the-way) probably slow bystanders fourfold** at a third of the rate. That is inferred from packets, and has no marked test of its own. The calm's refusals at the whole rate are not traced to a node. The rig's machines that keep profiles leave archives of over 250 KB. No test on real processes covers standing aside, and its doubling times have not run on a cluster.
 - **A router on a poor host still falls behind** (F14). Among 600 nodes its lock is held for 80% of the time at 28,000 requests a second. Four loops on four cores have not been timed under a flood of handshakes. Routers give hot keys 40% of a window, so they refuse most once a round trip passes about 80 ms.
-- With [ambient lateness](ambient-lateness.md), bystanders' waits of over a second rose 5% in the scorecard's shapes with full links. Pools and large budgets were not scored again.
+- With [ambient lateness](ambient-lateness.md), bystanders' waits of over a second rose 5% in the scorecard's shapes with full links.
 - **A crash in a surge's first seconds can keep a bystander waiting for over 300 ms**, since [the new leader knows none of the old one's suspects](bugs/f841-a-new-leaders-first-tokens.md). The peak still refuses [a few writes of its busiest keys](bugs/f840-unreachable-with-no-fault.md) as `hot-key`.
-- Admission is still larger than in 0.4, and half-price reads added to it.
-- **Pools' targets are missed narrowly** in [keys that heat slowly](pools.md#results). Seats are blind behind a proxy for HTTP, to clients over about 2.5 ms away, and to the benchmarks' own game servers, which pick a router for each request. Batches, pages and transactions have no seats.
-- **A flood on an index's key** raises others' p99 3 to 4 times, and large batches 2.2 (F13). Two designs together reached 2.6 for the flood, but hold connections or refuse bursts. Nothing was tried for batches.
+- Package `admission` is 14 lines smaller than in 0.4, but 16 lines have moved out of it. [No test reaches](admissions-parts.md#a-second-time-to-make-it-smaller) four of its rules: the flat queue at a ceiling, large suspects' line, and two conditions on refusing keys for a late node. CI plays no slow crowd at a budget of 10,000, where a deleted rule was missed.
+- **With pools, a few bystanders still wait over a second**: [2 of 1.3 million](slow-crowds-with-pools.md#results) at a budget of 2,000, and 9 in `heating600` at 10,000, whose baselines are young but not thin. A rule by their age needs shapes whose steady keys are old. Seats are blind behind a proxy for HTTP, to clients over about 2.5 ms away, and to the benchmarks' own game servers, which pick a router for each request. Batches, pages and transactions have no seats.
+- **A flood on an index's key** raises others' p99 4 to 6 times at a ceiling of 10,000, and large batches 1.7 to 2.1 ([F13](bugs/f13-slowed-neighbours.md#at-productions-ceiling-three-times-each)). Two designs together reached 2.6 for the flood, but hold connections or refuse bursts. Two for batches gained nothing beyond the noise.
 - **The peak is about 1.8 times etcd's, and production's shape has gained nothing.** Sockets, syncs and scheduling are 60% of the nodes' CPU there. At the peak 1.5 of nine cores [wait for the gaps between batches](the-idle-cores.md). Starting a node's second loop later saved about 5% at 5,000 a second, and needs its p99 timed on a steady host. A token still costs a transaction 1.4 times an update, against 1.2. `heatsink-lab calls` has not been rerun on an idle machine, and a `Query` of 400 KB does much of its work twice. No test guards the yield before a nap.
-- On real processes, seats turn long waits into a few refusals: 16 to 56 in two shapes, from 0 to 7. At a budget of 100,000, waits come from one node's saturated thread.
+- **On real processes, seats refuse 2 to 22 of 5,850 bystanders' requests in `ticks3`.** Taking seats from the busiest keys first [refused none](slow-crowds-with-pools.md#on-real-processes), but more on small budgets, and is the next thing to build. At a budget of 100,000, waits come from one node's saturated thread.
 - `bench transactions --preset hot-pool` leaves two to four writes undecided in each run, with no fault, as it did before reservations.
 - A line's excess is refused within 100 ms only [once it has stood for seconds](thin-streams.md#what-it-misses).
-- Hot keys wait 1.4 to 3.1 s in `tournament --preset laptop,quick,retries`, as they did before.
+- Hot keys wait 1.4 to 3.1 s in `tournament --preset laptop,quick,retries`. They are the surge's slowest, not yet proved hot, and [two ways to refuse them sooner](slow-crowds-with-pools.md#hot-keys-that-wait) refused bystanders.
 - A transaction's decision that is in doubt retries admission with its locks held. An unused reservation isn't refunded.
 - **Scenarios pass partly by their draws.** They make the escrow's deposits in no time. When those crossed the network, [six of the first 172 tests](founding.md#the-escrow-in-every-simulated-run) missed their limits. Any change that reshuffles them will meet such failures. Seed 313, outside CI's range, breaks a bystander's wait.
 - **A throttled write holds its connection for 5 to 10 ms**, where it was 1. A pool of 50 fills at 5,000 to 10,000 throttles a second, and a refusal costs 30 to 65 µs more. [The next design](checking-every-throttle.md#what-was-built) is for leaders to log denials by lot ahead of time.
-- In `write-storm`, bystanders' p99 rises 1.8 to 41 times. The target is 1.1.
+- In `write-storm`, bystanders' p99 rises 1.6 to 14 times at a ceiling of 10,000, mostly waiting for their pools. The target is 1.1.
 - During splits, about 1 hot write in 400,000 was `unreachable`, as in 0.4. That has not been counted since F840's fix.
 - A flood of batches over budget is now decoded, and has not been timed.
 - `TestACrowdOfHotIndexKeysCostsOnlyItself` had 28 refusals once on overloaded cores, against a limit of 5. Alone it had 4.

@@ -127,6 +127,8 @@ We had hoped to delete one of the two older rules that keep pools free. Both sti
 
 ## What is left
 
+The first of these has [since been traced and mostly mended](slow-crowds-with-pools.md).
+
 - **Keys that heat up slowly** ([F82](bugs/f82-keys-with-a-past-in-a-crowd.md)). In `heating300`, the players who were refused had come three or four times in 2 s by chance. The crowd's keys came about as often, and had baselines to excuse that. Without pools, seed 100 refused 9, and kept 229 waiting for over 100 ms. With pools there are no connections for that wait, and each design refused 43 to 49.
 - **A proxy for HTTP, or a client that picks a router for each request.** A connection's pauses then say nothing of the pool. The benchmarks' game servers are of that kind: they share a limit, and not sockets.
 - **A table that goes far over its budget on first visits** still fills its clients' pools for about half a second. Promise 6 lets a burst of 2 s of the budget wait, the savings cover at most 0.8 s, and until the pools drain nobody can see that more is behind them (reasoned).

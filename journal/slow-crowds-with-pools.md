@@ -2,7 +2,7 @@
 
 **Decision.** A short baseline counts for less the further its key has strayed past it. That is one divisor in [`thin.go`](../internal/fairness/heat/thin.go), with no new constant. Seats are as they were.
 
-Figures are from the simulation unless they say otherwise. "105/24" means 105 of the bystanders' requests refused, and 24 slower than a second. Faults and full links are left out. [A patch](../experiments/pools/second-designs.patch) has every design behind a switch, and the command that traced them.
+Figures are from the simulation unless they say otherwise. "105/24" means 105 of the bystanders' requests refused, and 24 slower than a second. Faults and full links are left out. [A patch](../experiments/pools/second-designs.patch) has all but one of the designs behind switches, and the command that traced them.
 
 ## The problem
 
@@ -50,5 +50,54 @@ With baselines mended, what was left for the order of seats was `ticks3`, where 
 | Requests times watermark | 0/0 | 258/274 |
 | Requests beyond its baseline | 0/0 | 264/517 |
 | The same, but all within one burst count alike | 0/0 | 225/329 |
+| The worst rank, but never a key with under half the mean rate of those seated | 4/0 | 155/753 |
 
 Ordering by visits gained nothing in `ticks3`. Refusing every busy key once a pool was full cut the long waits in `heating300` from 24 to 7, but refused players who had come four times.
+
+**None was kept.** Each gains a few requests at 2,000 and costs some on small budgets, where a player's burst is as large as a hot key's. But see [real processes](#on-real-processes), which we could time only after choosing. The last looked harmless, but let pools fill. In eight more seeds of a small `warm` it kept 60 waiting for 3, and got first visits refused in four.
+
+## Results
+
+These are seeds from 7,200,001, on which nothing was tuned, with pools.
+
+| budget | shapes and seeds | bystanders' requests | before | after |
+|---|---|--:|--:|--:|
+| 2,000 | all 40, three seeds | 1,309,794 | | **7/2** |
+| | the same, announced, one seed | 438,250 | | 0/0 |
+| 10,000 | six hard ones and three openings, one seed | 437,550 | | **21/9** |
+| | of those, `heating600` | 115,232 | 21/9 | 21/9 |
+| 100,000 | three openings, one seed | 666,038 | | 0/0 |
+
+The last row was played while [a rule for fast keys](admissions-parts.md#a-second-time-to-make-it-smaller) was missing. In it 3.5% took over 100 ms, and the longest 0.8 s, for [the known reason](pools.md#a-budget-of-100000). The 45 small shapes without pools, faults and full links included, went from 98/3,238 to 97/3,238. No table passed 110% of its budget.
+
+- **The target for refusals is met at 2,000 and 100,000.** At 10,000 it is met narrowly, at 1 in 20,800, by nine shapes on one seed.
+- **The target of no wait over a second is missed.** At 2,000 both long waits were one player's, who came six times in about 2 s, lost a seat, and was served when the SDK retried.
+- **At 10,000, `heating600` has the same trouble one size up.** Its keys' baselines rest on 40 to 50 visits, and their surplus is about 0.5, so they aren't thin. They hold the level at 0.1 to 0.2 for 2 s. Seats by requests gave 1/15 there, and growth judged together 18/6.
+  What the crowd's baselines share at every size is their age, of 8 or 9 s. But steady bystanders are as young in most of our shapes, so they couldn't judge a rule that goes by seconds. Announcing such a surge avoids it.
+
+### On real processes
+
+These are from [`experiments/pools`](../experiments/pools) at a budget of 2,000, on three seeds. Four builds ran at once, each on eight cores of an otherwise idle 32-core EPYC. No answer was wrong. All four lacked the rule for fast keys, and keys at this budget are too slow for it.
+
+| | `heating300`, of 22,400 | `ticks3`, of 5,850 |
+|---|---|---|
+| Before | 12/2, 0/0, 9/10 | 9/0, 5/0, 2/0 |
+| **Now** | 0/0 in all | **10/0, 6/0, 22/2** |
+| And seats go first from the key with most requests | 0/0 in all | 0/2, 0/0, 0/0 |
+| And quiet keys keep their seats | 0/0 in all | 37/75, 6/1, 2/0 |
+
+So the change holds, and **`ticks3` misses both targets on real processes**, at up to 1 in 270. Its keys have no baselines, so we take the first two rows to differ by chance there. Its generator sent each tick 45 to 200 ms late, which stretches a player's burst into several visits.
+**Seats by requests refused nobody there.** That is the design to take next, if it can be kept from small budgets' bursty players.
+
+## Hot keys that wait
+
+In `heatsink bench tournament --preset laptop,quick,retries`, a hot key's request waits 1.4 to 3.1 s. We ran it on three busy cores, and saw 1.8 s. The long waits all lay 2 to 4 s into the surge. Those that we logged, in a shorter run, were of keys with 9 to 11 requests in all. They are the tail of the surge, which comes once or twice a second, and they waited as suspects until they had proved hot.
+Those clients have no pools, so no seat is cut, and no bystander was refused or waited 50 ms. It is the wait that tells such a key from a player ([F10](bugs/f10-hot-keys-wait.md)).
+
+| | real processes, one run: longest wait, and answers over 50 ms | ten small shapes without pools, three seeds, of 113,373 |
+|---|--:|--:|
+| As it is | 923 ms, 81 | 9/58 |
+| A busy key that is past its baseline waits only 30 ms | 433 ms, 6 | **37**/39 |
+| A request is refused if its key comes again after it has waited 0.5 s | 716 ms, 105 | **15**/41 |
+
+Neither reaches 50 ms, and in the simulation both still keep some hot keys for 3 s. Both refuse more bystanders, so neither was kept.

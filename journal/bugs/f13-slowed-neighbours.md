@@ -141,7 +141,24 @@ An earlier set on a noisy host had 37.2, 19.3, 17.9, 77.5 and 27.2 ms for the la
 
 Three later pairs on an idle machine, with 8 s of flood, had ratios of 3.5, 3.6 and 3.2 at `ce27a20c` (13.2, 14.6 and 16.7 ms), against 3.3, 3.7 and 4.3 at `aec8214f` (16.2, 15.1 and 19.7 ms). So most of the fall from 7.6 came before `aec8214f`, or from the machine.
 
-Beside `batches` at a ceiling of 10,000, others' p99 rose 2.2 times in one run. The extra time was in the network, the log and the router, and not in the nodes' queues. Nothing was tried for that.
+Beside `batches` at a ceiling of 10,000, others' p99 rose 2.2 times in one run. The extra time was in the network, the log and the router, and not in the nodes' queues. Two designs were tried for that later, below.
+
+### At production's ceiling, three times each
+
+These are ratios of others' p99 to the calm's, at a ceiling of 10,000 on an idle machine, with 3 s of calm and 5 s of surge, on seeds 851 to 853. No bystander of the storms or the batches was refused, and no answer was wrong.
+
+| | ratios | where the slowest 1% lost their time |
+|---|---|---|
+| `index --preset flood` | **5.8, 4.4, 4.3** | 5 to 8 ms more for the disk, 3 for the log, 2 on the network, and 1 to 6 in the queue |
+| `neighbour --preset batches` | 1.9, **2.1**, 1.7 | About 1 ms each in the router, on the network and for the log |
+| One batch at a time, not four | 1.6, 1.8, 1.8 | The router's part falls to 0.3 ms |
+| A burst of waste of 1 s, not 4 | **2.2, 2.0**, 1.8 | As it was |
+| `tournament --preset write-storm` | 2.5, 1.9, 1.6 | 1 to 3 ms waiting for the client's pool, and up to 2 for the log |
+| The same with 10 keys and 5 pools | 1.8, 1.6, **14** | 3, 8 and 43 ms waiting for the pool, and under 1 ms more anywhere else |
+
+- **Batches are at about the target of 2.** One at a time gains less than runs differ by, and fewer at a time cost batches throughput, so neither design was kept.
+- **The flood is as it was**: all of it is served, on the disk and threads that its table's other writers use.
+- **In a storm of writes the store isn't slow. The pools are full**, since each throttle holds a connection while it is checked. Seats can't help, as those requests are already being refused. [Three ways to shorten the check](../checking-every-throttle.md) have been tried, and denials logged ahead of time have not.
 
 ## Crowds
 
