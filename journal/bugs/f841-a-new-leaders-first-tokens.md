@@ -24,6 +24,6 @@ Those that we traced waited at the hot partition's ceiling of 500 a second, whic
 
 **What is left** is the second cause, which is a case of [F9](f9-bystanders-that-wait.md). The leader would have to pass its suspects on, to routers or to followers, before it fails.
 
-On the way, seed 21000000013 once refused a bystander as `partition-ceiling` after 59 ms, with two nodes in trouble. Other changes reshuffled it before it was traced, so we can't say that this fix had no part in it.
+On the way, seed 21000000013 once refused a bystander as `partition-ceiling` after 59 ms, with two nodes in trouble. Other changes have reshuffled it since. A replay showed that the partition had had one leader for 12 s, so it is not the case that this fix changes. Its requests were already taking up to 200 ms, and 13 were refused in one instant, the bystander among them. Why is not traced.
 
 **Test.** `TestANewLeadersFirstTokensDoNotGoToHotKeys`.
