@@ -182,3 +182,18 @@ func TestVotesThatLieUnreadAgainAndAgainDoNotLowerTheSpan(t *testing.T) {
 		}
 	}
 }
+
+func TestOneWrongClockOfThreeIsNoPartOfTheSpanWhileTheThirdIsUnheard(t *testing.T) {
+	p, start := Poll{Voters: 3}, time.Unix(1_800_000_000, 0)
+	for i := range time.Duration(6) {
+		now := Instant{start.Add(i * time.Second), i * time.Second}
+		p.Vote(now, "wrong", now.Wall.Add(time.Hour).UnixMilli())
+		p.Vote(now, "right", now.Wall.UnixMilli())
+		if i >= 3 {
+			p.Vote(now, "late", now.Wall.UnixMilli())
+		}
+		if _, latest, known := p.Span(now); known != (i > 3) || known && !latest.Equal(now.Wall) {
+			t.Errorf("after %d reports the span ends %v ahead, and known is %v", i+1, latest.Sub(now.Wall), known)
+		}
+	}
+}

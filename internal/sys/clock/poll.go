@@ -58,7 +58,8 @@ type firmVote struct {
 }
 
 // Span returns the earliest and the latest date that a majority of any three nodes can show: it leaves out the one furthest on either side.
-// The nodes needn't agree, but most must have been heard.
+// The nodes needn't agree, but most must have been heard. Two of three that disagree aren't enough:
+// either may be the one wrong clock, and the span would seem to fall when the third was heard.
 func (p *Poll) Span(now Instant) (earliest, latest time.Time, known bool) {
 	p.votes.dates(now)
 	var dates []time.Time
@@ -74,6 +75,8 @@ func (p *Poll) Span(now Instant) (earliest, latest time.Time, known bool) {
 	}
 	if slices.SortFunc(dates, time.Time.Compare); len(dates) >= 3 {
 		dates = dates[1 : len(dates)-1]
+	} else if len(dates) < p.Voters && dates[len(dates)-1].Sub(dates[0]) > smallestJump {
+		return earliest, latest, false
 	}
 	return dates[0], dates[len(dates)-1], true
 }
