@@ -438,7 +438,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D781](d781-clocks-that-were-ahead-hide-writes.md) | after clocks had been ahead, restores lacked every later write | fixed |
 | [D782](d782-a-csv-import-drops-carriage-returns.md) | an import from CSV dropped carriage returns from strings | fixed |
 | [D860](d860-an-export-goes-by-controls-clock.md) | an export without a time lacked acknowledged writes if a clock was wrong | fixed |
-| [D861](d861-one-fast-clock-stops-recovery.md) | one machine's fast clock can stop recovery and exports | open |
+| [D861](d861-one-fast-clock-stops-recovery.md) | one machine's fast clock stopped recovery and exports | fixed |
 | [D890 to D892](d890-a-cutover-trusts-a-stale-checkpoint.md) | a cutover vouched for tables that lacked writes, and a restore forgot its date | fixed |
 | [D880](d880-no-restorable-time-until-a-lead-has-passed.md) | after clocks were ahead, a table has no new restorable time until the lead has passed | open |
 | [D881](d881-a-lead-that-nobody-saw-end.md) | if clocks were ahead just before a power cut, restores to the outage lacked writes | fixed |
