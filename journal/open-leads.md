@@ -50,10 +50,12 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 ## Recovery, exports and on-demand tables
 
 - Recovery raises bystanders' p99 1.1 to 1.2 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
-- Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, a rolling mix with 0.4, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
+- Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
 - An election restarts the bases that are being made. Nothing notices a lost file before a restore, or prunes a dead cluster's.
 - `restore-all` can't check control's date of a table's creation for the time before a manifest first listed the table. It [names such a table](bugs/d940-restore-all-forgets-a-table-without-a-base.md), and succeeds.
+- If one node's clock is put right within a second of another's going ahead, [most seem fast](bugs/d861-one-fast-clock-stops-recovery.md#the-fix), and the lesser error is refused.
+- `restore-all` of a set with no tables succeeds, and after a disaster the newest set may be the new cluster's own. Only the manual warns of that.
 - Clocks that are ahead until a power cut, and right after one that outlasts the lead, are never seen to fall. [Their leap](bugs/d881-a-lead-that-nobody-saw-end.md) costs only one round.
 - The bound of 110% was not tried at 40,000, idle tables were measured at 3,000, and an import into an on-demand table is no longer split beforehand. The Kubernetes files and the Dockerfile have changed, and were not run. There is no gzip, CORS or PROXY protocol.
 
@@ -90,7 +92,8 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - A whole torture on four overloaded cores had 52,000 late answers and 2,460 refused bystanders, and broke nothing else. With the race detector, a backfill of 16,000 items didn't end in 240 s while nodes were being wiped.
 - `TestANodeThatIsStuckInItsDiskIsGivenUp` failed once on an overloaded machine, as both survivors stalled on flushes. The torture refused bystanders as `busy` in three runs on that machine, and none once it was quieter.
 - A merge that can't be made times out with a 500 that blames control.
-- The outside check ran once at `704cf05f`, for 121 of its 122 scenarios. No promise about data broke. Nine about service did: P20, P30, P31, P33, P36, P80, P90 and P120 in ways that fit known issues, and P42 by one read that took 1.54 s as a node's link turned slow, which resembles F109. P33 broke 1,986 times in 252,588, and has not been compared with 0.4's count.
+- In [the outside check](../e2e/promises/VERDICTS.md), the six broken promises fit known issues by their symptoms, and none was traced. Bystanders' p99 rose up to 15 times there, against 9 in 0.4's check, in single runs on shared cores. It misses two planted bugs of streams and recovery, `restorable-past-a-lock` and `tick-is-not-logged`, and P134, P143 and P146 have not been shown to fail.
+- Seed 21000000013 refused a bystander on a merge that never landed, and [passes now only by a reshuffle](bugs/f841-a-new-leaders-first-tokens.md).
 - Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
 - On full cores, transactions were `unreachable`, and one unknown, with no fault. The outside checker's `op-flicker` broke P33 once there.
 - A batch of 90 KB items with a local index, under announced keys, was refused as a hot key for 60 s.
@@ -102,7 +105,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Not tried
 
-- The older planted bugs and `.ci/explore` have not been run since 0.4, and those of streams not since their seeds were last reshuffled. Nor has the outside check's scenario `zones`, to its end.
+- The older planted bugs and `.ci/explore` have not been run since 0.4, and those of streams not since their seeds were last reshuffled.
 - The fixes of H400, H420, H421, H440 and H441 were written by those who found them, and a second reader ran only those of H421 and H441 on real processes. Comparisons and shared refills have not met cuts, full disks or lost unsynced writes there.
 - Eight pinned seeds were reshuffled by the escrow. They pass, but may no longer show the cases that they were kept for.
 - Nothing on real processes has waited out the 10, 25 or 41 minutes on which imports and restores rely.
@@ -113,6 +116,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Where the plans were wrong or silent
 
+- The manual has about 30,500 words, against an aim of 25,000. Two rewrites found no more to cut without losing limits or clarity.
 - The plan expected expiry to need replicated state, and history a tree of its own. [A calendar in memory](expiry-calendar.md) was enough for the first, and the second was not built.
 - The interface that outside rigs follow doesn't yet name the backup status `FAILED`, `found --nodes`, or that a lost catalog needs `trust-disks` in a cluster of 0.2 or 0.3, or with exactly half of its keepers emptied. Its "never applies twice, however late it comes" holds for one request's bytes, and not for a retry that is signed over 10 minutes later.
 - Derived IDs and a table's ID were [not enough for imports](imports.md#what-that-alone-would-have-left), so that package grew.
