@@ -51,6 +51,7 @@ wrong answers don't suffer from that. Latencies do.
 - [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
 - [figures-on-the-way-to-0.3](figures-on-the-way-to-0.3.md): later runs of each benchmark, from many commits
 - [figures-on-the-way-to-0.5](figures-on-the-way-to-0.5.md): the same for 0.4 and 0.5, with streams, recovery and overload
+- [Release 0.5, measured](release-0.5-measured.md): every run behind the manual's figures, beside the build before the last fixes.
 - [every-call](every-call.md): each call beside its floor and beside MongoDB, and the gaps that remain
 - [overdrawn-baselines](overdrawn-baselines.md): when a key's past stops excusing it
 

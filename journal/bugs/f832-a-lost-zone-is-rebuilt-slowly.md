@@ -51,3 +51,12 @@ Neither fix helps them. With `--parts backfill,restore --mb 1000 --memory 95 --r
 | Target | 45 | 2 | 49,500 | 2 |
 
 A restore's nodes each loaded 8 MB a second as leaders, and wrote 85 to 100, with the allowance at 22 to 35. The slower backfill had an allowance of 53 to 88 MB a second, and the quicker one was at 184 as it ended. We don't know whether that is chance or a cost of the fixes.
+
+We then ran `7c705abd` and `70197a2c` in turn on an idle machine, with `heatsink bench disk --parts backfill --mb 1000 --memory 95 --rate 2000 --warm-up 1s --calm 3s --surge 14s`. That has the default three nodes, and 100,000 entries, so its rates can't be compared with those above.
+
+| | entries a second | p99 over the calm |
+|---|---|---|
+| Before | 11,200, 6,500, 7,400 | 1.26, 1.31, 1.64 |
+| After | 7,200, 7,500, 5,700 | 1.35, 1.32, 1.39 |
+
+The medians are 3% apart, and one build's runs differ 1.7 times. So the fixes don't halve the rate at this size, though a smaller cost would not show. The pair above was not repeated with its own flags.
