@@ -46,6 +46,24 @@ We had guessed at work that grows with the square of the nodes, since each full 
 
 Spreading a crowded table now moves no replica while over a fifth of the nodes are down, since repairs need the disks and links. It still moves leaders.
 
+## Keeping nodes out of step
+
+At 2,000 nodes and 100,000 tables on a busy machine, `7c705abd` took 27.9 s to know every leader after a failover, and 36.7 s after an outage. Its profile showed the controller in use for only about 12 s of 25: 5 for reports, 4.4 for plans, of which the test for crowded tables took 1.0, and 1 for censuses.
+
+We reasoned from the code that a busy control puts nodes in step, and is then flooded and idle by turns. That was not observed. Each node now keeps a moment of its own for its reports (`f32fc9b0`), and the test for crowding no longer looks at every node (`a6ac6375`). A trial of both builds side by side at that size didn't finish in 8 minutes.
+
+So we ran `heatsink-lab scale control --nodes 1200 --tables 24000 --trials failover,outage` three times, with each build's own stand-ins. The builds ran at once, on halves of an otherwise idle machine, which they swapped for the second run. Control had eight cores, and the stand-ins eight.
+
+| seconds | `7c705abd` | `70197a2c` |
+|---|---|---|
+| After a failover: a map | 1.9, 1.7, 1.4 | 1.5, 1.7, 1.8 |
+| Every leader known | 5.8, 5.1, 5.8 | 3.9, 4.0, 4.3 |
+| After an outage: a map | 2.1, 2.6, 2.4 | 2.5, 2.3, 2.4 |
+| Every leader known | 5.6, 5.0, 5.7 | 5.1, 5.1, 5.9 |
+| Creating the tables | 23, 29, 23 | 31, 32, 23 |
+
+**A failover settles about 1.5 s sooner, and an outage no sooner.** Creating the tables may be slower. The two changes were not timed apart, and the builds differ in others too. No node was taken for silent.
+
 ## Starting routers (F60)
 
 Each router listed the busiest tables, which held the controller for 30 to 45 ms, and then asked for every map by name. Two hundred of them got nothing, gave up after 5 s, and control still did the work.

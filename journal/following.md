@@ -75,7 +75,7 @@ The date was first one second early, to allow for signatures' whole seconds. The
 | 1 | 400,000 | 5,000 | **not within 220 s** | | |
 | 300 | 1,000 | 1,000 | 13 and 12 s | 83 and 136 ms; 82 and 142 ms | 5.8 and 6.0 s |
 
-Without writes, items were copied at 16,000 to 17,500 a second, under a budget of 20,000. In the run that was cut off, the table took only about 7,000 writes a second in all, and the stream fell up to 14 s behind. Each page waits for the stream, so the scan gave way, to about 2,000 items a second. The cores were probably the limit, but that was not shown.
+Without writes, items were copied at 16,000 to 17,500 a second, under a budget of 20,000. In the run that was cut off, the table took only about 7,000 writes a second in all, and the stream fell up to 14 s behind. Each page waits for the stream, so the scan gave way, to about 2,000 items a second. The cores were the limit, it seems. With 16 cores to itself, on a machine whose other half ran two benchmarks, the same run at `70197a2c` was **ready in 28 s**. Its lag over 10 s was 79 ms at the median and 134 at most, it was without writes for 3.1 s, and the tables ended equal. That is one run, in which the command used 61 s of CPU.
 
 The last row was first 39 s and 7.3 s. Each table held one of the four turns to scan while it waited for an idle shard's next poll, and settings were changed for 32 tables at once, where it is now 128. The two changes were timed only together.
 

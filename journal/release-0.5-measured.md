@@ -62,6 +62,12 @@ Bystanders' p99 in ms, in the calm → in the surge. The ratio is of reads and w
 
 † lost 31 to 96 CPU-seconds to the host, and the calm p99 of the first two was 14 to 17 ms.
 
+The simulation's scorecard refused 169 of 751,238 bystanders' requests, in 8 of its 45 shapes, and 4,572 took over 1 s. With the hot keys announced it refused none, and 567 took that long. It had 42 shapes when it [last refused 151](figures-on-the-way-to-0.5.md#announced-surges), so the two can't be compared.
+
+[Control](busy-control.md#keeping-nodes-out-of-step), [following](following.md#measured) and [a backfill](bugs/f832-a-lost-zone-is-rebuilt-slowly.md#restores-and-backfills) are on their own pages.
+
 ## Not measured
 
-`huge-items` didn't end within the 75 s that we allowed it, in any of three runs. The simulation's scorecard, point-in-time recovery, each call's latency and `peak --preset nodes` were not run. Their [older figures](figures-on-the-way-to-0.5.md) left the manual.
+`huge-items` didn't end within the 75 s that we allowed it, in any of three runs. Both builds then ran side by side, on only eight cores each, and both were stopped at 110 s. So the new build is not the slower to finish. It had just reported: no refusals, and a ratio of 3.2.
+
+Point-in-time recovery, each call's latency and `peak --preset nodes` were not run. Their [older figures](figures-on-the-way-to-0.5.md), and those of `huge-items`, left the manual.
