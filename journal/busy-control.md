@@ -64,6 +64,8 @@ So we ran `heatsink-lab scale control --nodes 1200 --tables 24000 --trials failo
 
 **A failover settles about 1.5 s sooner, and an outage no sooner.** Creating the tables may be slower. The two changes were not timed apart, and the builds differ in others too. No node was taken for silent.
 
+**At 2,000 nodes the target is still missed threefold.** `70197a2c` ran once alone with 100,000 tables, with eight cores for control and 24 for the stand-ins. After a failover it gave a map in 3.9 s and knew every leader in 25.3, and after an outage in 7.4 and 28.7. That is about what [earlier builds took](#results), so nodes in step were not the main cause. Four times the partitions take five or six times as long.
+
 ## Starting routers (F60)
 
 Each router listed the busiest tables, which held the controller for 30 to 45 ms, and then asked for every map by name. Two hundred of them got nothing, gave up after 5 s, and control still did the work.

@@ -26,11 +26,12 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Control, repairs and bulk work
 
-- **Control took about 30 s to settle at 2,000 nodes**, against 10, and has no marked test. It has not been timed there since it paces full reports. At 1,200 nodes it knows every leader in 9 s with 24,000 tables, and 18 with 45,000.
+- **Control takes 25 to 29 s to settle at 2,000 nodes** with 100,000 tables, against 10, and has no marked test. [Keeping nodes out of step](busy-control.md#keeping-nodes-out-of-step) did little for that.
+- The three worst of twelve runs of `retries` were [all the newer build's](release-0.5-measured.md#tournaments), while the host withheld CPU. Compare both builds under a like loss. `huge-items` took over 75 s to run, in which we expected 50.
 - **A lost zone is rebuilt at 20 to 40 MB a second**, against 50 ([F832](bugs/f832-a-lost-zone-is-rebuilt-slowly.md)). Next, run it with a disk and eight cores for each node, and a cache of production's size.
 - A compaction that gathers values made about two reads for each value in a store that was only being loaded. Pebble keeps five blob files open for it, and doesn't cache the indexes that it reads, so each value probably costs its file's index again. Large blob files would make that dear (by reading).
 - A returning zone with 240 partitions, 4.4 GB behind, had not caught up in 90 s, twice, on overloaded cores. Half as much [takes 17 s](bugs/h9-memory.md#in-a-catch-up). If the larger case of that page's last test passes on an idle machine, H9 can be closed.
-- A backfill made 41,000 entries a second before the fixes of F830 and F831, and 18,300 after, [in one run each](bugs/f832-a-lost-zone-is-rebuilt-slowly.md#restores-and-backfills). Time it in turn, to tell chance from a cost of theirs.
+- A backfill made 41,000 entries a second before the fixes of F830 and F831, and 18,300 after, [in one run each](bugs/f832-a-lost-zone-is-rebuilt-slowly.md#restores-and-backfills). Three smaller pairs showed no difference, but that pair was not repeated.
 - A restore under traffic reaches 28 to 34 MB a second, against 45, and a backfill about as many entries as before: [the bolder one](../experiments/cheaper-repairs) reached 30,000 a second, against 49,500, but slowed bystanders, and was undone. What is left of it may still cost them a little. A restore now pays for its followers, and may be three times slower while requests suffer, which has not been timed. [An import](imports.md#every-core) seems to be at the cluster's limit. The script for a refill beside a dead node exits 2, since its rig never runs `heatsink found`, and 0 once it does.
 - The console's notice of repairs and its column for disks have not been seen in a browser. The hold on a router's stop has not run under systemd or Kubernetes.
 - Deleting one backup from a write-once bucket is tried for ever, and a scheduled set there can start ten minutes late.
