@@ -37,6 +37,8 @@ Bystanders' p99 in ms, in the calm → in the surge. The ratio is of reads and w
 
 **The three worst runs of `retries` were all the new build's.** They are also its three from which the host withheld CPU, and its other three match the old build's. So the host is the likely cause. But no old run is known to have lost as much during that tournament, and the comparison under such a loss is missing. The longest waits were 77 ms (old) and 49 ms (new).
 
+Three more pairs ran in turn on another idle machine, with seeds 74 to 76 and D861's fix. In the surge, reads' p99 was 2.5, 2.2 and 2.0 ms (old) against 2.4, 2.1 and 2.0 (new), and writes' 4.3, 3.6 and 3.1 against 3.8, 3.3 and 3.2. Nobody was refused.
+
 ## Failovers
 
 | | old | new |
