@@ -50,6 +50,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Recovery, exports and on-demand tables
 
+- **Take these first.** After clocks are put back by 3 s or less, a restore can lack its last 3 s of writes, and so can one after a lead that nobody saw end. Both are [stated as limits](../docs/promises.md#clocks), and have no fix or marked test. Nobody but its author has judged the outside check's allowance of 4 s for the first.
 - Recovery raises bystanders' p99 1.1 to 1.2 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
 - Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
