@@ -1,5 +1,5 @@
 # From the top of the repository:
-#   docker build -f deploy/Dockerfile -t heatsink:0.5.0 .
+#   docker build -f deploy/Dockerfile -t heatsink:0.6.0 .
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 ARG VERSION
 ARG TARGETARCH

@@ -47,7 +47,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: control}}}
       containers:
         - name: control
-          image: heatsink:0.5.0
+          image: heatsink:0.6.0
           args: [control]
           envFrom: [{configMapRef: {name: heatsink}}, {secretRef: {name: heatsink-backups}}] # the bucket, and the keys to it
           env:
@@ -109,7 +109,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: node}}}
       containers:
         - name: node
-          image: heatsink:0.5.0
+          image: heatsink:0.6.0
           args: [node]
           envFrom: [{configMapRef: {name: heatsink}}, {secretRef: {name: heatsink-backups}}] # nodes write the backups
           env:
@@ -162,7 +162,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: router}}}
       containers:
         - name: router
-          image: heatsink:0.5.0
+          image: heatsink:0.6.0
           args: [router]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:

@@ -26,7 +26,7 @@ type Level uint32
 
 // The levels, under the names of the features that need them.
 const (
-	// Oldest is the lowest level at which this build can take part in a cluster. It is the newest of the last release.
+	// Oldest is the lowest level at which this build can take part in a cluster. It is at most the newest of the last release.
 	Oldest Level = 4
 
 	Comparisons   Level = 5 // replicas compare their items, and dispute those that differ
@@ -55,7 +55,25 @@ const (
 
 	Usage Level = 5 // routers report what tables consume, and the catalog has the index of that ledger
 
-	latest Level = 5
+	// Level 6, by area.
+
+	// Identity.
+
+	// Access keys.
+
+	// Denials and reads.
+
+	// Admission.
+
+	// Clocks.
+
+	// Backups and restores.
+
+	// Deletions.
+
+	// Imports.
+
+	latest Level = 6
 )
 
 // introduced lists the fields and enum values of package wire that came with each level after the oldest, as "Message.field" or
@@ -128,10 +146,27 @@ var introduced = map[Level][]string{
 		// Backups.
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed", "BackupSetRecord.scattered",
 	},
+	6: {
+		// Identity.
+
+		// Access keys.
+
+		// Denials and reads.
+
+		// Admission.
+
+		// Clocks.
+
+		// Backups and restores.
+
+		// Deletions.
+
+		// Imports.
+	},
 }
 
 // newest can be set by the linker, to make a build that behaves like an earlier release:
-// -ldflags "-X heatsink/internal/sys/level.newest=4". The test of upgrades needs one.
+// -ldflags "-X heatsink/internal/sys/level.newest=5". The test of upgrades needs one.
 var newest string
 
 // Newest is the highest level that this build supports.

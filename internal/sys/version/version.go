@@ -8,12 +8,12 @@ import (
 )
 
 // Number is the release that this source is, or leads to.
-const Number = "0.5.0"
+const Number = "0.6.0"
 
 // release is set by the linker: -ldflags "-X heatsink/internal/sys/version.release=1.2.3".
 var release string
 
-// String returns the release's name. Any other build gives Number and its commit, such as 0.5.0+1a2b3c4d.
+// String returns the release's name. Any other build gives Number and its commit, such as 0.6.0+1a2b3c4d.
 var String = sync.OnceValue(func() string {
 	if release != "" {
 		return release
