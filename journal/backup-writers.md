@@ -41,7 +41,7 @@ The same rule, with one seal for each ID, ends [D341](bugs/d341-a-deposed-publis
 ## Costs and limits
 
 - A power cut of control fails the backups that are being made. A schedule begins its next set at once. Nobody deletes the failed one's files but the operator.
-- A person in the copy can delete a failed backup, and that deletes the original's. Any cluster that shares a store can delete any backup by name.
+- Deleting a failed backup [only drops its record](bugs/d1240-a-copy-deletes-the-originals-backup.md). Any cluster that shares a store can delete any backup by name.
 - Below level 5 a failed set has no place in the catalog, and is only logged. If a control process of 0.4 is elected, it carries on a failed backup, as it always did.
 - A machine that is copied with its memory has its mark, and makes no founding ([K8](bugs/k8-old-disk-with-its-mark-loses-a-write.md)).
 

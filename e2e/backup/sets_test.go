@@ -77,3 +77,16 @@ func TestAllTablesAreRestoredIntoANewClusterWithTheirSettings(t *testing.T) {
 		t.Errorf("the deleted set is still listed, or has left the backups %v", left)
 	}
 }
+
+// D1241. A new cluster's schedule makes such a set at once, and it is the newest.
+func TestARestoreOfNoTableFails(t *testing.T) {
+	t.Parallel()
+	_, cfg := inFolder(t)
+	s := start(t, cfg)
+	var set struct{ SetId string }
+	out := s.command("backup-all", "--json")
+	check(t, json.Unmarshal([]byte(out[strings.LastIndex(out, "{"):]), &set))
+	if out, err := s.tryCommand("restore-all", set.SetId); err == nil || !strings.Contains(out, "no table to restore") {
+		t.Errorf("the restore ended with %v:\n%s", err, out)
+	}
+}

@@ -446,6 +446,19 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D940](d940-restore-all-forgets-a-table-without-a-base.md) | `restore-all` said nothing of a table that ended before its first base, or whose creation was misdated | fixed |
 | [D883](d883-right-clocks-refuse-seconds.md) | with right clocks, seconds were refused in which control had not heard the nodes promptly | open in part |
 
+**Found in 0.5: clusters that share a store**
+
+| | what happened | state |
+|---|---|---|
+| [D1021](d1021-latest-restores-a-new-clusters-test.md) | after a disaster, `restore-all --at latest` restored the new cluster's own deleted table, and succeeded | fixed |
+| [D1022](d1022-a-restore-takes-a-drills-tables.md) | a restore to the time of an outage took a drill cluster's tables for production's | fixed |
+| [D1023](d1023-latest-restores-an-ended-history.md) | `--at latest` restored a history that had been turned off, and so kept a newer set out | fixed |
+| [D1024](d1024-from-cluster-restores-the-copys-own-table.md) | in a clone, `--from-cluster ORIGINAL` restored the clone's own items | fixed |
+| [D1025](d1025-freeing-an-old-id-breaks-the-live-history.md) | freeing the files of an ID from before a power cut destroyed the live history, unnoticed | fixed |
+| [D1026](d1026-a-token-returns-another-clusters-export.md) | a `ClientToken` returned another cluster's export or import, and nothing was done | fixed |
+| [D1240](d1240-a-copy-deletes-the-originals-backup.md) | deleting a `FAILED` backup in a copy of a cluster deleted the original's | fixed |
+| [D1241](d1241-a-restore-of-nothing-succeeds.md) | `restore-all` of an empty set succeeded | fixed |
+
 **Tools**
 
 | | what happened | state |

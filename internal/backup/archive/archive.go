@@ -340,3 +340,12 @@ func (a *Archive) checkWhole(ctx context.Context, id string, manifest *wire.Back
 	}
 	return nil
 }
+
+// CheckData fails with ErrDamaged if a backup has no files at all.
+func (a *Archive) CheckData(ctx context.Context, id string) error {
+	files, err := a.bucket.List(ctx, dataFolder(id))
+	if err == nil && len(files) == 0 {
+		return damaged("%s/ is missing", dataFolder(id))
+	}
+	return err
+}

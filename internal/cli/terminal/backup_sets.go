@@ -56,11 +56,16 @@ type setContents struct {
 	missed []string
 }
 
-// listSets is the first call of each command, and the only one that gives up soon. The rest wait out any outage, and would take a wrong address for one.
-func (a *Access) listSets(ctx context.Context) ([]backupSet, error) {
-	var list struct{ Sets []backupSet }
-	err := a.call(ctx, client.Operator+"ListBackupSets", object{}, &list)
-	return list.Sets, err
+// checkReach is the first call of a long command, and the only one that gives up soon. The rest wait out any outage, and would take
+// a wrong address or an unmounted store for one. It asks about a set that there can't be, which is quick however much the store holds.
+func (a *Access) checkReach(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := a.client.Call(ctx, client.Operator+"DescribeBackupSet", object{"SetId": "00000000000000-00000000"}, nil)
+	if client.IsType(err, "BackupNotFoundException") {
+		return nil
+	}
+	return a.advise(err)
 }
 
 func (a *Access) describeSet(ctx context.Context, id string) (set setContents, _ error) {
@@ -124,7 +129,7 @@ type BackupAll struct {
 
 // Run runs the command.
 func (c *BackupAll) Run(ctx context.Context) error {
-	if _, err := c.listSets(ctx); err != nil {
+	if err := c.checkReach(ctx); err != nil {
 		return err
 	}
 	id, err := c.begin(ctx)
@@ -171,13 +176,13 @@ type listBackupSets struct {
 
 // Run runs the command.
 func (c *listBackupSets) Run(ctx context.Context) error {
-	sets, err := c.listSets(ctx)
-	if err != nil {
+	var list struct{ Sets []backupSet }
+	if err := c.call(ctx, client.Operator+"ListBackupSets", object{}, &list); err != nil {
 		return err
 	}
-	return c.show(object{"Sets": sets}, func(p *page) {
+	return c.show(list, func(p *page) {
 		p.line("SET\tNAME\tSTATUS\tCREATED\tKEPT\tTABLES\tDONE\tPROBLEM")
-		for _, s := range sets {
+		for _, s := range list.Sets {
 			p.row(s.ID, s.BackupName, s.Status, atSeconds(s.CreationDateTime).UTC(), s.kept(), s.Tables, s.Done, s.Problem)
 		}
 	})

@@ -2,6 +2,7 @@ package terminal
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"heatsink/internal/cli/client"
@@ -9,8 +10,9 @@ import (
 
 // Backups lists backups. Unlike the AWS CLI, it shows what is holding one up.
 type Backups struct {
-	Table  string `arg:"" optional:"" help:"Only this table's backups, the times to which it can be restored, and how its own restore stands."`
-	Access `embed:""`
+	Table    string `arg:"" optional:"" help:"Only this table's backups, the times to which it can be restored, and how its own restore stands."`
+	Clusters bool   `help:"Instead, list the clusters that have histories in the store, and the IDs whose files each needs."`
+	Access   `embed:""`
 }
 
 type backupSummary struct {
@@ -38,6 +40,9 @@ func (r restoreSummary) source() string {
 
 // Run runs the command.
 func (c *Backups) Run(ctx context.Context) error {
+	if c.Clusters {
+		return c.listClusters(ctx)
+	}
 	backups, err := c.list(ctx)
 	if err != nil {
 		return err
@@ -45,9 +50,9 @@ func (c *Backups) Run(ctx context.Context) error {
 	var found struct {
 		Table struct{ RestoreSummary *restoreSummary }
 	}
-	var timelines []timeline
+	var past timelinePage
 	if c.Table != "" {
-		if timelines, err = c.timelinesOf(ctx, c.Table); err != nil {
+		if past, err = c.timelinesOf(ctx, c.Table); err != nil {
 			return err
 		}
 		err := c.client.Call(ctx, client.Dynamo+"DescribeTable", object{"TableName": c.Table}, &found)
@@ -55,7 +60,7 @@ func (c *Backups) Run(ctx context.Context) error {
 			return c.advise(err)
 		}
 	}
-	restore := found.Table.RestoreSummary
+	restore, timelines := found.Table.RestoreSummary, past.Timelines
 	return c.show(object{"Backups": backups, "Timelines": timelines, "Restore": restore}, func(p *page) {
 		p.line("NAME\tSTATUS\tCREATED\tSIZE\tARN\tPROBLEM")
 		for _, b := range backups {
@@ -63,6 +68,11 @@ func (c *Backups) Run(ctx context.Context) error {
 			p.row(b.BackupName, b.BackupStatus, created, size(b.BackupSizeBytes), b.BackupArn, b.Problem)
 		}
 		showTimelines(p, timelines)
+		for _, cluster := range past.Clusters {
+			if len(cluster.Needs) > 0 {
+				p.line("Cluster %s also needs the files under the earlier IDs %s.", cluster.Cluster, strings.Join(cluster.Needs, ", "))
+			}
+		}
 		if c.Table != "" && len(timelines) == 0 {
 			p.line("\nNo time can be restored: point-in-time recovery is off, or its first copy is still being made.")
 		}

@@ -38,7 +38,7 @@ type RestoreAll struct {
 	At          string            `help:"Instead of a set: a time with its zone, such as 2030-05-01T14:01:30Z, or \"latest\"." placeholder:"TIME"`
 	Tables      []string          `help:"Only the tables that match one of these, in which * matches anything." placeholder:"PATTERN"`
 	Tag         map[string]string `help:"With --at: only the tables that have this tag. It may be repeated, for tables that have all." placeholder:"KEY=VALUE" mapsep:"none"`
-	FromCluster string            `help:"With --at: whose tables, if clusters share the store. \"heatsink backups TABLE\" shows their IDs." placeholder:"ID"`
+	FromCluster string            `help:"With --at: whose tables, if clusters share the store. \"heatsink backups --clusters\" lists them." placeholder:"ID"`
 	Suffix      string            `help:"Add this to each table's name, to restore it beside the one that is in use. Write --suffix=-old for one that begins with a dash." placeholder:"TEXT"`
 	DryRun      bool              `help:"Only list the tables that would be restored."`
 	Access      `embed:""`
@@ -112,7 +112,7 @@ func (c *RestoreAll) planSet(ctx context.Context) (*restorePlan, error) {
 
 // Run runs the command.
 func (c *RestoreAll) Run(ctx context.Context) error {
-	if _, err := c.listSets(ctx); err != nil {
+	if err := c.checkReach(ctx); err != nil {
 		return err
 	}
 	makePlan := c.planSet
@@ -130,6 +130,9 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 		if !slices.ContainsFunc(plan.tables, matches) && plan.missing[pattern] == nil {
 			plan.missing[pattern] = fmt.Errorf("no such table can be restored %s", plan.source)
 		}
+	}
+	if len(plan.tables)+len(plan.missing) == 0 {
+		return fmt.Errorf(`there is no table to restore %s. "heatsink backup-sets" shows how many each set has`, plan.source)
 	}
 	tally := &restoreTally{all: len(plan.tables), progress: rate.Sometimes{Interval: progressEvery}}
 	for _, table := range slices.Sorted(maps.Keys(plan.missing)) {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"heatsink/internal/cli/client"
-	"heatsink/internal/rpc/wire"
 )
 
 // planTime is for restore-all --at.
@@ -26,13 +25,36 @@ func (c *RestoreAll) planTime(ctx context.Context) (*restorePlan, error) {
 			return nil, fmt.Errorf(`--at takes "latest", or a time with its zone, such as %s`, time.Now().Format(time.RFC3339))
 		}
 	}
-	timelines, at, err := c.findSecond(ctx, at)
-	if err != nil {
-		return nil, err
-	}
 	present, err := c.tableNames(ctx)
 	if err != nil {
 		return nil, err
+	}
+	found, err := c.findSecond(ctx, at, present)
+	var plan *restorePlan
+	if err == nil {
+		plan, err = c.planFrom(ctx, found, present)
+	}
+	if err != nil && found.rivals != "" {
+		return nil, fmt.Errorf("%w.\nThese clusters have such tables in the store. Choose one with --from-cluster:%s", err, found.rivals)
+	} else if found.rivals != "" {
+		fmt.Fprintf(os.Stderr, "Only this cluster's tables are restored. For another's, give --from-cluster:%s\n", found.rivals)
+	}
+	return plan, err
+}
+
+// A restoreSource is the cluster and the second that are meant.
+type restoreSource struct {
+	timelines []timeline
+	at        second
+	rivals    string // a line for each cluster, if there is a choice
+}
+
+func (c *RestoreAll) planFrom(ctx context.Context, found restoreSource, present []string) (*restorePlan, error) {
+	timelines, at := found.timelines, found.at
+	if !timelines[0].Own && c.FromCluster == "" && c.Suffix != "" { // without a suffix, a name that is taken is left alone anyway
+		if err := c.checkDescent(ctx, timelines, present); err != nil {
+			return nil, err
+		}
 	}
 	plan := planSecond(timelines, at, c.Suffix)
 	if !timelines[0].Own {
@@ -50,30 +72,30 @@ func (c *RestoreAll) planTime(ctx context.Context) (*restorePlan, error) {
 	return plan, nil
 }
 
+// latestSpreadS is how far apart two tables' latest times may be, for "latest" to take the earlier.
+const latestSpreadS = 3600
+
 // catchUp is how long "latest" waits for the tables to reach a second that all of them can be restored to.
 const catchUp = 3 * time.Minute
 
-// findSecond returns the chosen timelines, and the second that is meant. A time of zero is the latest.
-func (c *RestoreAll) findSecond(ctx context.Context, wanted second) ([]timeline, second, error) {
+// findSecond takes zero for the latest time.
+func (c *RestoreAll) findSecond(ctx context.Context, wanted second, present []string) (restoreSource, error) {
 	for began, notice := time.Now(), (&rate.Sometimes{First: 1}); ; {
-		all, err := c.allTimelines(ctx)
+		all, err := c.allTimelines(ctx, c.FromCluster)
 		if err != nil {
-			return nil, 0, err
+			return restoreSource{}, err
 		}
-		timelines, err := ofOneCluster(slices.DeleteFunc(all, func(t timeline) bool { return !c.selects(t) }), wanted)
-		if err != nil || wanted != 0 {
-			return timelines, wanted, err
-		}
-		at, err := latestOfAll(timelines)
+		found, err := sourceOf(slices.DeleteFunc(all, func(t timeline) bool { return !c.selects(t) }), wanted, present)
+		timelines, at := found.timelines, found.at
 		newer := slices.IndexFunc(timelines, func(t timeline) bool { return t.Own && !t.Ended && t.latest() > at && !t.holds(at) })
-		if err != nil || newer < 0 || time.Since(began) > catchUp {
-			return timelines, at, err
+		if err != nil || wanted != 0 || newer < 0 || time.Since(began) > catchUp {
+			return found, err
 		}
 		notice.Do(func() {
 			fmt.Fprintf(os.Stderr, "Waiting until the other tables can be restored to a time that %s can.\n", harmless(timelines[newer].TableName))
 		})
 		if err := sleep(ctx, progressEvery); err != nil {
-			return nil, 0, err
+			return restoreSource{}, err
 		}
 	}
 }
@@ -96,7 +118,7 @@ func (c *RestoreAll) selects(t timeline) bool {
 			return false
 		}
 	}
-	return c.wants(t.TableName) && cmp.Or(c.FromCluster, t.Cluster) == t.Cluster
+	return c.wants(t.TableName) && strings.EqualFold(cmp.Or(c.FromCluster, t.Cluster), t.Cluster)
 }
 
 func newestOf(timelines []timeline) (newest second) {
@@ -106,32 +128,27 @@ func newestOf(timelines []timeline) (newest second) {
 	return newest
 }
 
-// ofOneCluster keeps the timelines of the cluster that is meant: this one if it had such tables at the time, or else the only one
-// that can restore that time. A time of zero is the latest.
-func ofOneCluster(timelines []timeline, at second) ([]timeline, error) {
-	if slices.ContainsFunc(timelines, func(t timeline) bool { return t.Own && (at == 0 && (!t.Ended || t.latest() > 0) || t.madeBy(at)) }) {
-		timelines = slices.DeleteFunc(timelines, func(t timeline) bool { return !t.Own })
+// sourceOf takes zero for the latest time, and the names of this cluster's tables.
+func sourceOf(all []timeline, at second, present []string) (found restoreSource, err error) {
+	found.at, found.rivals = at, describeRivals(all)
+	if found.timelines, err = ofOneCluster(all, at, present); err != nil {
+		return found, err
 	}
-	newest, able := newestOf(timelines), map[string]bool{}
-	for _, t := range timelines {
-		if t.holds(at) || at == 0 && t.latest() > 0 && newest-t.latest() <= wire.LatestSpreadS {
-			able[t.Cluster] = true
-		}
-	}
-	switch {
-	case len(timelines) == 0:
-		return nil, errors.New("the store has no history of any such table. Point-in-time recovery must have been on for some seconds, with the same --backups")
+	switch newest := newestOf(found.timelines); {
+	case len(found.timelines) == 0:
+		err = errors.New(`the store has no history of any such table. Point-in-time recovery must have been on for some seconds, with the same --backups. "heatsink backups --clusters" lists what there is`)
 	case newest == 0:
-		return nil, errors.New("no time can be restored yet, since no table's first copy has been completed")
-	case len(able) == 0:
-		return nil, fmt.Errorf(`no table can be restored to %v. The latest that any can is %v, and "heatsink backups TABLE" lists each one's times`, at, newest)
-	case len(able) > 1:
-		return nil, fmt.Errorf("several clusters have such tables in this store. Choose one with --from-cluster: %s", strings.Join(slices.Sorted(maps.Keys(able)), ", "))
+		err = errors.New("no time can be restored yet, since no table's first copy has been completed")
+	case at == 0:
+		found.at, err = latestOfAll(found.timelines)
+	case !slices.ContainsFunc(found.timelines, func(t timeline) bool { return t.holds(at) }):
+		err = fmt.Errorf(`no table can be restored to %v. The latest that any can is %v, and "heatsink backups TABLE" lists each one's times`, at, newest)
 	}
-	return slices.DeleteFunc(timelines, func(t timeline) bool { return !able[t.Cluster] }), nil
+	return found, err
 }
 
-// latestOfAll returns the latest second that every table has reached which is still being shipped. If none is, it goes by the last table of each name.
+// latestOfAll returns the latest second that every table has reached which is still being shipped. If none is, it goes by the last table of each name,
+// provided that those were shipped until they were deleted. Otherwise they went on without a history, and a backup may be far newer.
 func latestOfAll(timelines []timeline) (second, error) {
 	last := map[string]timeline{}
 	for _, t := range timelines {
@@ -143,8 +160,12 @@ func latestOfAll(timelines []timeline) (second, error) {
 	if slices.ContainsFunc(deciding, func(t timeline) bool { return !t.Ended }) {
 		deciding = slices.DeleteFunc(deciding, func(t timeline) bool { return t.Ended })
 	}
+	if i := slices.IndexFunc(deciding, func(t timeline) bool { return t.TurnedOff || t.Ended && t.GoneAfter-t.latest() > latestSpreadS }); i >= 0 {
+		return 0, fmt.Errorf("no table still has recovery, and %s outlived its history, as when recovery is turned off. Restore a backup set if one is newer, or else give --at %v",
+			harmless(deciding[i].TableName), deciding[i].latest())
+	}
 	slowest := slices.MinFunc(deciding, func(a, b timeline) int { return cmp.Compare(a.latest(), b.latest()) })
-	if newest := newestOf(deciding); newest-slowest.latest() > wire.LatestSpreadS {
+	if newest := newestOf(deciding); newest-slowest.latest() > latestSpreadS {
 		return 0, fmt.Errorf("%s can be restored only up to %v, and others up to %v. Give --at one of those times, or choose tables with --tables",
 			harmless(slowest.TableName), slowest.latest(), newest)
 	}

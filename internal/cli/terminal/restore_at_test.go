@@ -23,6 +23,8 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 	off.TurnedOff = true
 	outlived := old
 	outlived.GoneAfter = 400
+	deletedMuchLater := old
+	deletedMuchLater.GoneAfter = 9000
 	unbased := timeline{TableName: "brief", Cluster: "ours", Own: true, CreationDateTime: 300, Ended: true, GoneAfter: 400}
 	misdated := guilds // by a control process whose clock was fast
 	misdated.CreationDateTime, misdated.Listed = 9999, 491
@@ -46,22 +48,29 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 		{150, []timeline{players, off}, "150 ours [old players] lacking []"},
 		{latest, []timeline{ended(players), ended(guilds)}, "8990 ours [guilds players] lacking []"},
 		{latest, []timeline{players, table("stuck", "ours", 100, 200)}, "stuck can be restored only up to"},
-		{latest, []timeline{lost, staging}, "9050 staging [players] lacking []"},
+		// D1022: the cluster that was lost is the one that lacks the latest seconds.
+		{latest, []timeline{lost, staging}, "several clusters could be meant\n  lost: 1 table, up to 1970-01-01T00:05:00Z: players\n  staging: 1 table"},
+		{301, []timeline{lost, staging}, "several clusters"},
+		// D1021: a new cluster has had a test, under another name or the same.
+		{latest, []timeline{lost, old}, "several clusters"},
+		{latest, []timeline{lost, ended(players)}, "several clusters"},
+		{latest, []timeline{table("kept", "staging", 50, 9050), ended(players)}, "9000 ours [players] lacking []"},
+		{60, []timeline{lost, old}, "60 lost [players] lacking []"},
+		// D1023: the tables went on without a history.
+		{latest, []timeline{off}, "old outlived its history"},
+		{latest, []timeline{off, ended(table("early", "ours", 100, 150))}, "old outlived its history"},
+		{latest, []timeline{deletedMuchLater}, "old outlived its history"},
 		{latest, []timeline{{TableName: "players", Cluster: "ours", Own: true}, staging}, "no time can be restored yet"},
 		{150, []timeline{players, guilds, old, staging}, "150 ours [old players] lacking []"},
 		{495, []timeline{players, guilds, old}, "495 ours [players] lacking [guilds]"},
 		{8995, []timeline{players, guilds}, "8995 ours [players] lacking [guilds]"},
 		{9010, []timeline{players, staging}, "no table can be restored to"},
 		{60, []timeline{players, lost}, "60 lost [players] lacking []"},
-		{60, []timeline{lost, staging}, "--from-cluster: lost, staging"},
+		{60, []timeline{lost, staging}, "several clusters"},
 		{60, nil, "no history"},
 	} {
-		timelines, err := ofOneCluster(c.timelines, c.at)
-		at := c.at
-		if err == nil && at == latest {
-			at, err = latestOfAll(timelines)
-		}
-		got := fmt.Sprint(err)
+		found, err := sourceOf(c.timelines, c.at, []string{"kept"})
+		timelines, at, got := found.timelines, found.at, fmt.Sprint(err)+found.rivals
 		if err == nil {
 			plan, names := planSecond(timelines, at, ""), []string{}
 			for _, table := range plan.tables {

@@ -50,25 +50,25 @@ func (t timeline) latest() second {
 
 type timelinePage struct {
 	Timelines []timeline
+	Clusters  []clusterPast
 	More      bool
 }
 
-func (a *Access) timelinesOf(ctx context.Context, table string) ([]timeline, error) {
-	var page timelinePage
+func (a *Access) timelinesOf(ctx context.Context, table string) (page timelinePage, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := a.client.Call(ctx, client.Operator+"DescribeTimelines", object{"TableName": table}, &page)
 	if client.IsType(err, "UnknownOperationException") { // the router is of release 0.4, so nothing has been shipped
-		return nil, nil
+		return page, nil
 	}
-	return page.Timelines, a.advise(err)
+	return page, a.advise(err)
 }
 
-// allTimelines returns them in the order of their names.
-func (a *Access) allTimelines(ctx context.Context) (all []timeline, _ error) {
+// allTimelines returns them in the order of their names. If it is given a cluster, it may leave out the others'.
+func (a *Access) allTimelines(ctx context.Context, cluster string) (all []timeline, _ error) {
 	for after := ""; ; after = all[len(all)-1].TableName {
 		var page timelinePage
-		err := a.client.Insist(ctx, client.Operator+"ListTimelines", object{"After": after}, &page)
+		err := a.client.Insist(ctx, client.Operator+"ListTimelines", object{"After": after, "SourceCluster": cluster}, &page)
 		if all = append(all, page.Timelines...); err != nil || !page.More {
 			return all, a.advise(err)
 		}
@@ -81,10 +81,7 @@ func showTimelines(p *page, timelines []timeline) {
 	}
 	p.line("\nRESTORABLE FROM\tTO\tCLUSTER\tTABLE ID\tRECOVERY")
 	for _, t := range timelines {
-		cluster, state := t.Cluster, "on"
-		if t.Own {
-			cluster += " (this one)"
-		}
+		cluster, state := clusterName(t.Cluster, t.Own), "on"
 		if t.Ended {
 			state = "turned off, or the table was deleted"
 		}

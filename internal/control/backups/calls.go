@@ -248,7 +248,10 @@ func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire
 			if m.isHeld(name) { // this decides nothing, since that restore may be a late copy, or be rejected
 				return nil, status.Error(codes.Unavailable, "a table may be about to be restored from this backup")
 			}
-			found.Status, found.Problem = wire.Backup_DELETED, ""
+			published := found.Status == wire.Backup_AVAILABLE
+			if found.Status, found.Problem = wire.Backup_DELETED, ""; !published && c.Backups.ForgetInterrupted(found.Id) {
+				return found, nil
+			}
 			return found, c.Backups.Delete(origin.Call, request.By, found)
 		}, func(*wire.Decision) (*wire.Backup, error) { return deleted(name), nil })
 		return err

@@ -24,7 +24,8 @@ package backups
 //     matters.
 //   - If the store refuses deletions for ten minutes, as a write-once bucket does, control leaves the rest of the set in place,
 //     and a schedule tries again later. Such a try gives way to backup-all.
-//   - A lost cluster's unfinished backups have a data/ID/ and no tables/TABLE/ID, and can be deleted by hand.
+//   - Failed backups, and a lost cluster's unfinished ones, have a data/ID/ and no tables/TABLE/ID, and can be deleted
+//     by hand.
 //
 // A schedule deletes a set once all of these hold:
 //
@@ -52,8 +53,10 @@ package backups
 //   - An idle table costs one log entry a minute in each partition, and about 100 bytes in the manifest. A node writes one object
 //     a minute, and one for each 16 MiB. A base takes about four, and one for each 4 MiB.
 //   - A node loads up to four partitions at once, and each can take about 500 MB of memory if all its items have changed.
-//   - A name stands for whichever table had it at that time: the cluster's own if it has had one, and otherwise that of the only
-//     other cluster that can restore the time.
+//   - A name stands for whichever table had it at that time: the cluster's own if it has one or had one then, and otherwise that
+//     of the only cluster that has had one. A cluster that is named gives what was shipped under that ID, and nothing later.
+//   - In each round's time, control looks for the oldest and newest bases of four tables, and of one for each earlier ID.
+//     It looks at all tables once one lacks files. It doesn't look for the files of changes.
 //   - Files are deleted once they are older than the period, both by the date and by the time that control has measured, so a
 //     clock that jumps ahead deletes nothing. A deletion that is refused is tried again every 15 minutes. The files that an
 //     export needs stay, and so do those of a restore by a cluster that can write to the store.

@@ -54,6 +54,7 @@ type cluster struct {
 	catalog map[string][]byte
 	level   level.Level
 	calls   uint64
+	seed    uint64
 	waited  atomic.Int64 // the time that the controller is told has passed
 }
 
@@ -89,7 +90,7 @@ func (c *cluster) origin() *wire.Origin {
 func (c *cluster) open(founding uint64) *controller.Controller {
 	s, err := controller.Open(controller.Config{
 		Policy: controller.Policy{Ceiling: 500, SplitBytes: 1 << 30, Grace: time.Hour}, Level: level.NewGate(c.level), Founding: founding,
-		FirstKey: new(wire.AccessKey), Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
+		FirstKey: new(wire.AccessKey), Rand: rand.New(rand.NewPCG(1+c.seed, 2)), Log: slog.New(slog.DiscardHandler),
 	}, maps.Clone(c.catalog))
 	c.check(err)
 	return s

@@ -7,11 +7,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
 	"heatsink/internal/backup/archive"
 	"heatsink/internal/backup/shipped"
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -20,10 +22,12 @@ type past struct {
 	manifest *wire.ShippingManifest
 	byName   map[string][]*wire.ShippedTable // the oldest first
 	own      bool
+	summary  func() *wire.ClusterPast
 }
 
 func pastOf(manifest *wire.ShippingManifest, own bool) *past {
-	p := &past{manifest, map[string][]*wire.ShippedTable{}, own}
+	p := &past{manifest, map[string][]*wire.ShippedTable{}, own, nil}
+	p.summary = sync.OnceValue(p.sumUp)
 	for _, t := range manifest.GetTables() {
 		p.byName[t.Table.GetName()] = append(p.byName[t.Table.GetName()], t)
 	}
@@ -33,9 +37,36 @@ func pastOf(manifest *wire.ShippingManifest, own bool) *past {
 	return p
 }
 
-// isOf reports whether the cluster has, or has had, that line.
-func (p *past) isOf(line uint64) bool {
-	return line != 0 && p.manifest.GetLine() == line || slices.ContainsFunc(p.manifest.GetAncestors(), func(a *wire.Ancestor) bool { return a.Line == line })
+func (p *past) sumUp() *wire.ClusterPast {
+	sum := &wire.ClusterPast{Line: p.manifest.GetLine(), Own: p.own, Needs: shipped.NeededLines(p.manifest)}
+	for name := range p.byName {
+		if p.has(name) {
+			sum.Tables, sum.LatestS = sum.Tables+1, max(sum.LatestS, p.latestOf(name))
+		}
+	}
+	return sum
+}
+
+// has leaves out a table that is listed only because it ended with nothing to restore.
+func (p *past) has(name string) bool {
+	return slices.ContainsFunc(p.byName[name], func(t *wire.ShippedTable) bool { return isLive(t) || len(t.Windows) > 0 })
+}
+
+func isLive(t *wire.ShippedTable) bool { return t.Ending == wire.ShippedTable_NOT_ENDED }
+
+// latestOf returns the last second to which a table of that name can be restored, or zero.
+func (p *past) latestOf(name string) (second int64) {
+	for _, t := range p.byName[name] {
+		for _, w := range shipped.Windows(t) {
+			second = max(second, w.To)
+		}
+	}
+	return second
+}
+
+// includes reports whether that round of a line is part of this past. Once a copy has left a line, the later rounds are the original's alone.
+func (p *past) includes(line, round uint64) bool {
+	return p.manifest.GetLine() == line || slices.ContainsFunc(p.manifest.GetAncestors(), func(a *wire.Ancestor) bool { return a.Line == line && a.Round >= round })
 }
 
 // windowsOf returns the times to which a table may be restored. The period counts back from the latest of them and not
@@ -62,6 +93,7 @@ func windowsOf(t *wire.ShippedTable) (windows []*wire.Timeline_Window) {
 // A pastCache keeps the manifests that were last read. One lists all of a cluster's tables, and restore-all asks about each of those.
 type pastCache struct {
 	reading singleflight.Group
+	named   atomic.Pointer[past] // the last that was asked for by its line
 
 	mu     sync.Mutex
 	own    *past
@@ -86,11 +118,7 @@ func (c *pastCache) ofOwn(manifest *wire.ShippingManifest) *past {
 // ofOthers returns those of the other clusters that ship to the store, or once did. With archive.ErrDamaged it returns those that can be read.
 func (c *pastCache) ofOthers(ctx context.Context, store *shipped.Store, own *past) ([]*past, error) {
 	found, err, _ := c.reading.Do("", func() (any, error) { return c.read(ctx, store) })
-	others := slices.DeleteFunc(slices.Clone(found.([]*past)), func(p *past) bool {
-		return p.manifest.Line == own.manifest.GetLine() || slices.ContainsFunc(own.manifest.GetAncestors(), func(a *wire.Ancestor) bool {
-			return a.Line == p.manifest.Line && a.Round >= p.manifest.Round
-		})
-	})
+	others := slices.DeleteFunc(slices.Clone(found.([]*past)), func(p *past) bool { return own.includes(p.manifest.Line, p.manifest.Round) })
 	for i := len(others) - 1; i >= 0; i-- { // the oldest first
 		if p := others[i]; own.hasAllOf(p) || slices.ContainsFunc(others, func(q *past) bool { return q != p && q.hasAllOf(p) }) {
 			others = slices.Delete(others, i, i+1)
@@ -110,9 +138,29 @@ func (p *past) hasAllOf(other *past) bool {
 	hasShipped := slices.ContainsFunc(other.manifest.Tables, func(t *wire.ShippedTable) bool {
 		return slices.ContainsFunc(t.Windows, func(w *wire.RecoveryWindow) bool { return w.ElapsedMs > parent.ElapsedMs })
 	})
-	return !hasShipped && (p.manifest.GetLine() == parent.Line || slices.ContainsFunc(p.manifest.GetAncestors(), func(a *wire.Ancestor) bool {
-		return a.Line == parent.Line && a.Round >= parent.Round
-	}))
+	return !hasShipped && p.includes(parent.Line, parent.Round)
+}
+
+// ofLine returns what was shipped under one line, and nothing of those that have gone on from it. That is nil if the store has no manifest of it.
+func (c *pastCache) ofLine(ctx context.Context, store *shipped.Store, line uint64) (*past, error) {
+	found, err, _ := c.reading.Do(keyspace.Format(line), func() (any, error) {
+		rounds, err := store.Rounds(ctx)
+		last := c.named.Load()
+		if err != nil || len(rounds[line]) == 0 {
+			return nil, err
+		} else if last != nil && last.manifest.Line == line && last.manifest.Round == rounds[line][0] {
+			return last, nil
+		}
+		manifest, err := store.Latest(ctx, line)
+		if manifest == nil {
+			return nil, err
+		}
+		last = pastOf(manifest, false)
+		c.named.Store(last)
+		return last, nil
+	})
+	p, _ := found.(*past)
+	return p, err
 }
 
 func (c *pastCache) read(ctx context.Context, store *shipped.Store) (pasts []*past, _ error) {

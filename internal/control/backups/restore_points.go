@@ -41,12 +41,25 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 		return nil, err
 	}
 	pasts := []*past{own}
-	if !request.OnlyOwn {
-		// With one of the others missing, a caller might take the next for the only one. But that is no reason to hide our own.
-		if others, err := ps.others(ctx, own); err == nil {
+	switch {
+	case request.OnlyOwn, request.Line != 0 && request.Line == own.manifest.GetLine():
+	case request.Line != 0:
+		pasts, err = ps.others(ctx, own, request.Line)
+	default:
+		// With one of the others missing, a caller might take the next for the only one. But that is no reason to hide our own live tables.
+		var others []*past
+		if others, err = ps.others(ctx, own, 0); err == nil {
 			pasts = append(pasts, others...)
-		} else if len(own.byName) == 0 || !errors.Is(err, archive.ErrDamaged) {
-			return nil, storeFailure(err)
+		} else if errors.Is(err, archive.ErrDamaged) && slices.ContainsFunc(own.manifest.GetTables(), isLive) {
+			err = nil
+		}
+	}
+	if err != nil {
+		return nil, storeFailure(err)
+	}
+	for _, p := range pasts {
+		if p.manifest != nil && !request.OnlyOwn {
+			list.Clusters = append(list.Clusters, p.summary())
 		}
 	}
 	names := []string{request.Table}
@@ -97,9 +110,15 @@ func (ps *Pasts) own(ctx context.Context) (*past, error) {
 	return pastOf(manifest, true), cmp.Or(err, doubt)
 }
 
-func (ps *Pasts) others(ctx context.Context, own *past) ([]*past, error) {
-	others, err := ps.cache.ofOthers(ctx, shipped.In(ps.m.store.Archive), own)
-	if err == nil && len(others) == 0 && own.manifest == nil {
+// others returns the past of one line, or for zero those of all other clusters.
+func (ps *Pasts) others(ctx context.Context, own *past, line uint64) (others []*past, err error) {
+	var named *past
+	if store := shipped.In(ps.m.store.Archive); line == 0 {
+		others, err = ps.cache.ofOthers(ctx, store, own)
+	} else if named, err = ps.cache.ofLine(ctx, store, line); named != nil {
+		others = []*past{named}
+	}
+	if err == nil && len(others) == 0 && (own.manifest == nil || line != 0) {
 		err = ps.m.checkMounted(ctx)
 	}
 	return others, err
@@ -122,7 +141,7 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	if err != nil && status.Code(err) != codes.NotFound {
 		return nil, err
 	}
-	found, err := q.choose(func() ([]*past, error) { return ps.others(ctx, q.own) })
+	found, err := q.choose(func(line uint64) ([]*past, error) { return ps.others(ctx, q.own, line) })
 	if err != nil {
 		return nil, err
 	}
@@ -157,79 +176,88 @@ type candidate struct {
 	second int64
 }
 
-// hasPast is false for a table that is listed only because it ended with nothing to restore.
-func hasPast(t *wire.ShippedTable) bool {
-	return t.Ending == wire.ShippedTable_NOT_ENDED || len(t.Windows) > 0
-}
-
-// choose never takes another cluster's table for one that this cluster has had, unless ours was restored from that cluster.
-func (q pointQuery) choose(others func() ([]*past, error)) (candidate, error) {
-	line, ours := q.wanted.Line, q.present != nil || slices.ContainsFunc(q.own.byName[q.wanted.Table], hasPast)
-	if q.own.isOf(line) || line == 0 && ours {
+// choose settles the cluster first, and only then looks at the time: that one cluster alone has the second is no sign that it is meant.
+// Others returns the past of a line, or for zero those of all other clusters.
+func (q pointQuery) choose(others func(line uint64) ([]*past, error)) (candidate, error) {
+	line := q.wanted.Line
+	if line != 0 && line == q.own.manifest.GetLine() || line == 0 && q.meansOurs() {
 		if q.own.manifest == nil && q.present.GetRecoveryDays() > 0 {
 			return candidate{}, status.Error(codes.Unavailable, "control has yet to read from the store what has been shipped")
 		}
-		found, err := q.among([]*past{q.own})
-		origin := q.present.GetRestore().GetPoint()
-		if err == nil || line != 0 || origin.GetTable() != q.wanted.Table || q.own.isOf(origin.GetLine()) || !q.isBefore(q.present) {
+		found, err := q.in(q.own)
+		origin := q.present.GetRestore().GetPoint() // a restored table's earlier times are those of its source
+		if err == nil || line != 0 || origin.GetTable() != q.wanted.Table || origin.Line == q.own.manifest.GetLine() || !q.isBefore(q.present) {
 			return found, err
 		}
 		line = origin.Line
 	}
-	pasts, err := others()
-	if line != 0 {
-		i := slices.IndexFunc(pasts, func(p *past) bool { return p.manifest.Line == line })
-		if i >= 0 {
-			pasts, err = pasts[i:i+1], nil
-		} else {
-			pasts = slices.DeleteFunc(pasts, func(p *past) bool { return !p.isOf(line) })
-		}
-	}
+	pasts, err := others(line)
 	if err != nil { // the cluster whose manifests are damaged may be the one that is meant
 		return candidate{}, storeFailure(err)
 	}
-	q.present = nil
-	return q.among(pasts)
+	if q.present = nil; line == 0 {
+		pasts = append(pasts, q.own)
+	}
+	rivals := slices.DeleteFunc(slices.Clone(pasts), func(p *past) bool { return !p.has(q.wanted.Table) })
+	if len(rivals) > 1 {
+		return candidate{}, q.ambiguity(rivals)
+	}
+	for _, p := range append(rivals, pasts...) {
+		if len(p.byName[q.wanted.Table]) > 0 {
+			return q.in(p)
+		}
+	}
+	return candidate{}, status.Errorf(codes.NotFound, "Table not found: %s", q.wanted.Table)
+}
+
+// meansOurs reports whether this cluster has the table, or had made one of its name by the time that is wanted.
+func (q pointQuery) meansOurs() bool {
+	return q.present != nil && q.present.Status != wire.Table_DELETING ||
+		!q.wanted.Latest && slices.ContainsFunc(q.own.byName[q.wanted.Table], func(t *wire.ShippedTable) bool {
+			windows := shipped.Windows(t)
+			return !q.isBefore(t.Table) || len(windows) > 0 && windows[0].From <= q.wanted.AtS
+		})
 }
 
 func (q pointQuery) isBefore(t *wire.Table) bool {
 	return !q.wanted.Latest && q.wanted.AtS*1000 < t.GetCreatedMs()
 }
 
-func (q pointQuery) among(pasts []*past) (candidate, error) {
-	var found []candidate
+func (q pointQuery) ambiguity(rivals []*past) error {
+	var choices []string
+	for _, p := range rivals {
+		choice := keyspace.Format(p.manifest.Line)
+		if p.own {
+			choice += " (this one)"
+		}
+		if latest := p.latestOf(q.wanted.Table); latest > 0 {
+			choice += " up to " + dateOfSecond(latest)
+		}
+		choices = append(choices, choice)
+	}
+	return status.Errorf(codes.InvalidArgument, `several clusters had a table %s. Choose one with SourceCluster, or with "heatsink restore-all --from-cluster": %s`,
+		q.wanted.Table, strings.Join(choices, ", "))
+}
+
+func dateOfSecond(second int64) string { return time.Unix(second, 0).UTC().Format(time.RFC3339) }
+
+// in looks at one cluster's tables. Of two that have the second, it takes the later.
+func (q pointQuery) in(p *past) (found candidate, _ error) {
 	var windows []*wire.Timeline_Window
-	for _, p := range pasts {
-		var best candidate
-		for _, t := range p.byName[q.wanted.Table] {
-			for _, w := range q.windowsOf(t) {
-				windows = append(windows, w)
-				if q.wanted.Latest {
-					best = candidate{p, t, w.LastS}
-				} else if w.FirstS <= q.wanted.AtS && q.wanted.AtS <= w.LastS {
-					best = candidate{p, t, q.wanted.AtS}
-				}
+	for _, t := range p.byName[q.wanted.Table] {
+		for _, w := range q.windowsOf(t) {
+			windows = append(windows, w)
+			if q.wanted.Latest {
+				found = candidate{p, t, w.LastS}
+			} else if w.FirstS <= q.wanted.AtS && q.wanted.AtS <= w.LastS {
+				found = candidate{p, t, q.wanted.AtS}
 			}
 		}
-		if best.table != nil {
-			found = append(found, best)
-		}
 	}
-	if len(found) == 0 {
-		return candidate{}, q.whyNot(pasts, windows)
+	if found.table == nil {
+		return found, q.whyNot(p, windows)
 	}
-	slices.SortStableFunc(found, func(a, b candidate) int { return cmp.Compare(b.second, a.second) })
-	var lines []string
-	for _, c := range found {
-		if found[0].second-c.second <= wire.LatestSpreadS {
-			lines = append(lines, keyspace.Format(c.past.manifest.Line))
-		}
-	}
-	if len(lines) > 1 {
-		return candidate{}, status.Errorf(codes.InvalidArgument, `several clusters had a table %s then. Choose one with SourceCluster, or with "heatsink restore-all --from-cluster": %s`,
-			q.wanted.Table, strings.Join(lines, ", "))
-	}
-	return found[0], nil
+	return found, nil
 }
 
 // windowsOf follows DynamoDB for a caller that names no cluster: the latest time is the present table's, and that must have recovery on.
@@ -241,21 +269,20 @@ func (q pointQuery) windowsOf(t *wire.ShippedTable) []*wire.Timeline_Window {
 	return windowsOf(t)
 }
 
-func (q pointQuery) whyNot(pasts []*past, windows []*wire.Timeline_Window) error {
+func (q pointQuery) whyNot(p *past, windows []*wire.Timeline_Window) error {
 	name := q.wanted.Table
 	switch {
 	case q.present != nil && q.present.GetRecoveryDays() == 0 && (len(windows) == 0 || !q.isBefore(q.present)):
 		return status.Errorf(codes.Unimplemented, "Point in time recovery is not enabled for table '%s'", name)
-	case q.present == nil && !slices.ContainsFunc(pasts, func(p *past) bool { return len(p.byName[name]) > 0 }):
+	case q.present == nil && len(p.byName[name]) == 0:
 		return status.Errorf(codes.NotFound, "Table not found: %s", name)
 	case len(windows) == 0:
 		return status.Errorf(codes.OutOfRange, "no time can be restored for table %s, since its first copy has not been completed", name)
 	}
-	date := func(second int64) string { return time.Unix(second, 0).UTC().Format(time.RFC3339) }
 	var spans []string
 	for _, w := range windows[max(0, len(windows)-5):] {
-		spans = append(spans, fmt.Sprintf("from %s to %s", date(w.FirstS), date(w.LastS)))
+		spans = append(spans, fmt.Sprintf("from %s to %s", dateOfSecond(w.FirstS), dateOfSecond(w.LastS)))
 	}
 	return status.Errorf(codes.OutOfRange, `table %s can't be restored to %s. It can to times %s. "heatsink backups %s" lists them all`,
-		name, date(q.wanted.AtS), strings.Join(spans, ", and "), name)
+		name, dateOfSecond(q.wanted.AtS), strings.Join(spans, ", and "), name)
 }

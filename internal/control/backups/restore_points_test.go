@@ -2,6 +2,7 @@ package backups
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -39,14 +40,17 @@ func TestANameAndATimeStandForTheTableThatIsMeant(t *testing.T) {
 		{"the latest", present.Table, tables{present, deleted}, 0, latest, "11 600"},
 		{"in the last table of its name", present.Table, tables{present, deleted}, 0, 150, "10 150"},
 		{"the latest, before the first copy", present.Table, tables{playersFrom(11, 300), deleted}, 0, latest, codes.OutOfRange},
-		{"the latest of a deleted table", nil, tables{present, deleted}, 0, latest, "11 600"},
+		{"the latest of a deleted table", nil, tables{present, deleted}, ours, latest, "11 600"},
+		{"D1021: the same, which may have been a new cluster's test", nil, tables{present, deleted}, 0, latest, codes.InvalidArgument},
+		{"in a deleted table", nil, tables{present, deleted}, 0, 150, "10 150"},
+		{"D1024: from the cluster of which this one is a copy", present.Table, tables{present}, lost, 400, "20 400"},
 		{"turned off", turnedOff, tables{present, deleted}, 0, 400, codes.Unimplemented},
 		{"turned off, but its cluster is named", turnedOff, tables{present, deleted}, ours, 400, "11 400"},
 		{"never on, though others have the name", turnedOff, nil, 0, 150, codes.Unimplemented},
 		{"in a new cluster, which two others could serve", nil, nil, 0, 150, codes.InvalidArgument},
 		{"in a new cluster, which names one", nil, nil, staging, 150, "30 150"},
-		{"in a new cluster, which only one can serve", nil, nil, 0, 800, "20 800"},
-		{"the latest in a new cluster, long after the other's", nil, nil, 0, latest, "20 9000"},
+		{"D1022: in a new cluster, which only one can serve", nil, nil, 0, 800, codes.InvalidArgument},
+		{"D1022: the latest in a new cluster, long after the other's", nil, nil, 0, latest, codes.InvalidArgument},
 		{"once more from the same cluster", restored, nil, 0, 150, "20 150"},
 		{"from no such cluster", nil, nil, 99, 150, codes.NotFound},
 		{"beyond its period", nil, tables{playersFrom(11, 300, 90_000)}, 0, 3599, codes.OutOfRange},
@@ -54,13 +58,13 @@ func TestANameAndATimeStandForTheTableThatIsMeant(t *testing.T) {
 	} {
 		q := pointQuery{
 			wanted:  &wire.RestorePoint{Table: "players", Line: c.line, AtS: c.at, Latest: c.at == latest},
-			present: c.present, own: pastOf(&wire.ShippingManifest{Line: ours, Tables: c.own}, true),
+			present: c.present, own: pastOf(&wire.ShippingManifest{Line: ours, Tables: c.own, Ancestors: []*wire.Ancestor{{Line: lost, Round: 1}}}, true),
 		}
-		found, err := q.choose(func() ([]*past, error) {
-			return []*past{
+		found, err := q.choose(func(line uint64) ([]*past, error) {
+			return slices.DeleteFunc([]*past{
 				pastOf(&wire.ShippingManifest{Line: staging, Tables: tables{ofStaging}}, false),
 				pastOf(&wire.ShippingManifest{Line: lost, Tables: tables{ofLost}}, false),
-			}, nil
+			}, func(p *past) bool { return line != 0 && line != p.manifest.Line }), nil
 		})
 		var got any = status.Code(err)
 		if err == nil {

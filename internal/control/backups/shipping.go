@@ -41,6 +41,7 @@ type Shipper struct {
 	wake     chan struct{}
 	bases    *baseMaker
 	edits    editQueue
+	audit    fileAudit
 	manifest atomic.Pointer[latestManifest]
 
 	// Only Run uses these.
@@ -123,6 +124,7 @@ func (s *Shipper) Run(ctx context.Context) {
 	defer s.bases.running.Wait()
 	if s.store != nil {
 		beside.Go(func() { s.prune(ctx) })
+		beside.Go(func() { s.audit.run(ctx, s) })
 	}
 	for due, next := time.Now(), time.Duration(0); ; {
 		select {
@@ -480,5 +482,5 @@ func (s *Shipper) HeldUp() (problems []string) {
 			break
 		}
 	}
-	return append(problems, s.bases.heldUp()...)
+	return slices.Concat(problems, s.audit.heldUp(), s.bases.heldUp())
 }

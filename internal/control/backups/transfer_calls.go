@@ -51,6 +51,7 @@ func (ts *Transfers) Start(ctx context.Context, origin *wire.Origin, request *wi
 	}
 	err = ts.m.change(ctx, func(c *controller.Controller, now time.Duration) error {
 		started, err = controller.Once(c, now, origin, func() (*wire.Transfer, error) {
+			earlier = slices.DeleteFunc(earlier, func(first *wire.Transfer) bool { return first.Line == 0 && !c.Backups.HasHadTable(first.TableId) })
 			for _, job := range c.Backups.Jobs() { // which may have begun since the look above
 				earlier = append(earlier, job.Backup.Transfer)
 			}
@@ -71,14 +72,24 @@ func (ts *Transfers) Start(ctx context.Context, origin *wire.Origin, request *wi
 	return ts.Describe(ctx, started.FullName())
 }
 
-// recent returns the transfers whose token the new one could repeat.
+// recent returns the transfers whose token the new one could repeat. The store has other clusters' too, and a token belongs to one.
+// An export's record names a manifest, since a copy of a cluster has the same tables. Any other goes by its table, which the caller must check.
 func (ts *Transfers) recent(ctx context.Context, t *wire.Transfer) ([]*wire.Transfer, error) {
 	if t.ClientToken == "" {
 		return nil, nil
 	}
 	since := archive.NewID(t.StartedMs-tokenLife.Milliseconds(), 0)
 	list, err := ts.list(ctx, t.Kind, t.Table, 1000, func(name *wire.TransferName) bool { return name.Id >= since })
-	return list.GetTransfers(), err
+	if err != nil {
+		return nil, err
+	} else if t.Kind != wire.Transfer_EXPORT {
+		return list.Transfers, nil
+	}
+	own, err := ts.m.Pasts.own(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(list.Transfers, func(first *wire.Transfer) bool { return first.Line != 0 && !own.includes(first.Line, first.Round) }), nil
 }
 
 func firstWithToken(earlier []*wire.Transfer, t *wire.Transfer) (*wire.Transfer, error) {

@@ -111,6 +111,8 @@ func (ts *Transfers) export(ctx context.Context, job *wire.BackupJob) error {
 			}
 			t.Status, t.EndedMs, t.FailureCode, t.Failure = wire.Transfer_FAILED, ts.date(), f.code, f.why
 		}
+		last := ts.m.Pasts.shipper.Manifest()
+		t.Line, t.Round = last.GetLine(), last.GetRound()
 		err = ts.m.store.PutTransfer(ctx, t)
 	}
 	if err == nil {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -176,28 +175,33 @@ func (c *cluster) catalogHasJobs() (some bool) {
 	return some
 }
 
-func TestWhatHasFailedAtAFoundingCanBeDeleted(t *testing.T) {
+// D1240. The copy shows as failed what the original is still making, which invites deleting it.
+func TestACopyThatDeletesWhatHasFailedLeavesTheOriginalsWork(t *testing.T) {
 	withSets(t, Schedule{}, func(c *setCluster) {
 		set, single := c.stuckAtWork()
-		c.refound()
-		c.elect(func(s *Sets) {
-			c.wantStatuses(s, set, single, "FAILED")
-			_, err := s.Delete(c.Context(), c.origin(), set)
+		twin, before := c.twin(), c.files()
+		twin.schedule = Schedule{}
+		twin.elect(func(s *Sets) {
+			twin.wantStatuses(s, set, single, "FAILED")
+			_, err := s.Delete(c.Context(), twin.origin(), set)
 			c.check(err)
-			_, err = s.m.Delete(c.Context(), c.origin(), &wire.BackupDeletion{Table: single.Table, Id: single.Id})
+			_, err = s.m.Delete(c.Context(), twin.origin(), &wire.BackupDeletion{Table: single.Table, Id: single.Id})
 			c.check(err)
-			if sets := c.after(s, 0); len(sets) > 0 {
+			if sets := twin.after(s, 0); len(sets) > 0 {
 				t.Errorf("the sets are %v", sets)
 			}
-		})
-		for name := range c.files() {
-			if name != "USED" && !strings.HasPrefix(name, "deleted/") {
-				t.Errorf("%s is left", name)
+			if _, err := s.m.Describe(c.Context(), single); err != errNotFound {
+				t.Errorf("describing the deleted backup: %v", err)
 			}
-		}
-		if c.catalogHasJobs() {
+		})
+		if twin.catalogHasJobs() {
 			t.Error("a job is left")
 		}
+		if after := c.files(); !maps.Equal(after, before) {
+			t.Fatalf("the store had %q, and has %q", slices.Sorted(maps.Keys(before)), slices.Sorted(maps.Keys(after)))
+		}
+		c.quick.broken.Store(0)
+		c.elect(func(s *Sets) { c.wantStatuses(s, set, single, "AVAILABLE") })
 	})
 }
 

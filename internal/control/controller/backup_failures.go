@@ -3,6 +3,7 @@ package controller
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,10 +15,12 @@ import (
 
 // Only the founding of the catalog that began a backup or a set writes under its ID. A later one can't tell whether control has
 // restarted, or has been copied from a cluster that is still at that work: a copy has the same identity, and the same view of the
-// store. So it reports the work as failed, and leaves the files alone. See journal/backup-writers.md.
+// store. So it reports the work as failed, and leaves the files alone, also when that is deleted. See journal/backup-writers.md.
 
 const (
-	interrupted = "it had not ended when control went on from a catalog that might be a copy, as after a power cut. Make another, and delete this one to free its files"
+	// interrupted begins the problem of such work. Catalogs hold these words, so they must not change.
+	interrupted  = "it had not ended when control went on from a catalog that might be a copy"
+	adviceToRedo = ", as after a power cut. Make another, and delete this one"
 	// maxFailedSets bounds the record, which the escrow holds. The finished backups of a set that is forgotten can still be deleted one by one.
 	maxFailedSets = 32
 )
@@ -31,11 +34,11 @@ func (b *BackupSets) failUnfinished() {
 			b.backups.end(job)
 			b.out.jobsChanged = true
 		default:
-			b.backups.Fail(job, interrupted)
+			b.backups.Fail(job, interrupted+adviceToRedo)
 		}
 	}
 	if set := b.record.Current; set != nil && set.Status == wire.BackupSet_CREATING {
-		b.update(func(r *wire.BackupSetRecord) { r.Current.Problem, r.Cut = interrupted, 0 })
+		b.update(func(r *wire.BackupSetRecord) { r.Current.Problem, r.Cut = interrupted+adviceToRedo, 0 })
 	}
 }
 
@@ -46,6 +49,18 @@ func (b *Backups) Fail(job *wire.BackupJob, why string) {
 		job.Backup.Problem, job.Cut = why, nil
 		b.save(job)
 	}
+}
+
+// ForgetInterrupted is how a backup that an earlier founding left unfinished is deleted. It reports whether the backup is such a one.
+// The store must not have it: then it is like any other.
+func (b *Backups) ForgetInterrupted(backup string) bool {
+	job := b.find(backup, wire.BackupJob_WRITING, wire.BackupJob_PUBLISHING)
+	if job == nil || !strings.HasPrefix(job.Backup.Problem, interrupted) {
+		return false
+	}
+	b.end(job)
+	b.out.jobsChanged = true
+	return true
 }
 
 // FailedStatus returns the status of a backup that has failed. Routers of release 0.4 know only DAMAGED, which also can only be deleted.
@@ -79,6 +94,13 @@ func (b *BackupSets) ShelveFailed(now time.Duration) error {
 		}
 	})
 	return nil
+}
+
+// forgetFailed is how a set that has failed is deleted.
+func (b *BackupSets) forgetFailed(id string) {
+	b.update(func(r *wire.BackupSetRecord) {
+		r.Failed = slices.DeleteFunc(r.Failed, func(failed *wire.BackupSet) bool { return failed.Id == id })
+	})
 }
 
 // Failed returns copies of the sets that have failed here. Whatever the store knows of one counts for more: another cluster may have finished it.

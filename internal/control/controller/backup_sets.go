@@ -65,9 +65,9 @@ func (b *BackupSets) Begin(now time.Duration, set *wire.BackupSet) error {
 
 // begin gives a new set the one cut at which all its tables are copied.
 func (b *BackupSets) begin(set *wire.BackupSet) {
+	b.forgetFailed(set.Id) // another cluster may have finished the one that is now being deleted
 	b.update(func(r *wire.BackupSetRecord) {
 		r.Current, r.Cut, r.LastStarted = set, 0, ""
-		r.Failed = slices.DeleteFunc(r.Failed, func(failed *wire.BackupSet) bool { return failed.Id == set.Id }) // which is being deleted
 		if set.Status == wire.BackupSet_CREATING {
 			r.Cut = b.cuts.next()
 		}
@@ -99,6 +99,10 @@ func (b *BackupSets) Save(set *wire.BackupSet) {
 
 // Delete starts to delete a set, or gives up the one that is being made.
 func (b *BackupSets) Delete(now time.Duration, set *wire.BackupSet) error {
+	if set.Status == wire.BackupSet_FAILED {
+		b.forgetFailed(set.Id)
+		return nil
+	}
 	date, _, _ := strings.Cut(set.Id, "-") // which its members' IDs share
 	for _, job := range b.backups.jobs {
 		if strings.HasPrefix(job.Backup.Id, date) && b.backups.isBeingRestored(job.Backup.Id) {

@@ -220,6 +220,11 @@ func (b *Backups) Finish(done *wire.BackupJob) {
 	}
 }
 
+// HasHadTable reports whether this cluster has a table with that ID, or remembers deleting one.
+func (b *Backups) HasHadTable(id uint64) bool {
+	return b.tables.byID[id] != nil || b.tables.deleted(id)
+}
+
 // PublishedAt returns the URL of the archive in which a backup was last published, if any.
 func (b *Backups) PublishedAt() string { return b.archive.GetUrl() }
 

@@ -107,8 +107,12 @@ func (r recoveryCalls) describeTimelines(ctx context.Context, scope dynamo.Scope
 	return r.timelines(ctx, &wire.TimelinesRequest{Table: scope.Table})
 }
 
-func (r recoveryCalls) listTimelines(ctx context.Context, _ dynamo.Scope, in *struct{ After string }) (any, error) {
-	return r.timelines(ctx, &wire.TimelinesRequest{After: in.After})
+func (r recoveryCalls) listTimelines(ctx context.Context, _ dynamo.Scope, in *struct{ After, SourceCluster string }) (any, error) {
+	line, err := request.SourceCluster(in.SourceCluster)
+	if err != nil {
+		return nil, err
+	}
+	return r.timelines(ctx, &wire.TimelinesRequest{After: in.After, Line: line})
 }
 
 func (r recoveryCalls) timelines(ctx context.Context, wanted *wire.TimelinesRequest) (any, error) {
@@ -128,5 +132,17 @@ func (r recoveryCalls) timelines(ctx context.Context, wanted *wire.TimelinesRequ
 			"Cluster": keyspace.Format(t.Line), "Own": t.Own,
 		})
 	}
-	return object{"Timelines": timelines, "More": list.GetMore()}, err
+	clusters := []object{}
+	for _, c := range list.GetClusters() {
+		needs := []string{}
+		for _, line := range c.Needs {
+			needs = append(needs, keyspace.Format(line))
+		}
+		cluster := object{"Cluster": keyspace.Format(c.Line), "Own": c.Own, "Needs": needs}
+		if wanted.Table == "" { // or else the caller may have no right to know of other tables
+			cluster["Tables"], cluster["Latest"] = c.Tables, c.LatestS
+		}
+		clusters = append(clusters, cluster)
+	}
+	return object{"Timelines": timelines, "Clusters": clusters, "More": list.GetMore()}, err
 }

@@ -18,7 +18,3 @@ func (j *BackupJob) Makes() bool {
 
 // BackupWasDeleted is the problem of a restore that can never end.
 const BackupWasDeleted = "its backup has been deleted, so the restore can never end. Delete the table, and restore it from another backup"
-
-// LatestSpreadS is how far apart the latest restorable times of two tables or clusters may be, for both to count as running
-// to the end. Whoever asks for "the latest" is never given a much earlier one, nor one of two such clusters at random.
-const LatestSpreadS = 3600

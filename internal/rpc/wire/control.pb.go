@@ -240,7 +240,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_control_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type NodeChange_Action int32
@@ -295,7 +295,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47, 0}
+	return file_control_proto_rawDescGZIP(), []int{48, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -3381,6 +3381,7 @@ type TimelinesRequest struct {
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`                     // empty for all
 	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`                     // a name
 	OnlyOwn       bool                   `protobuf:"varint,3,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"` // which can be told without the store
+	Line          uint64                 `protobuf:"fixed64,4,opt,name=line,proto3" json:"line,omitempty"`                     // only that cluster's, even if another has gone on from it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3436,10 +3437,18 @@ func (x *TimelinesRequest) GetOnlyOwn() bool {
 	return false
 }
 
+func (x *TimelinesRequest) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
 type TimelineList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timelines     []*Timeline            `protobuf:"bytes,1,rep,name=timelines,proto3" json:"timelines,omitempty"` // by name, and then the oldest first. A page has all of a name's or none
 	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	Clusters      []*ClusterPast         `protobuf:"bytes,3,rep,name=clusters,proto3" json:"clusters,omitempty"` // whatever tables were asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3488,6 +3497,90 @@ func (x *TimelineList) GetMore() bool {
 	return false
 }
 
+func (x *TimelineList) GetClusters() []*ClusterPast {
+	if x != nil {
+		return x.Clusters
+	}
+	return nil
+}
+
+// A ClusterPast sums up what one cluster has shipped.
+type ClusterPast struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Line          uint64                 `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
+	Own           bool                   `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`
+	Tables        uint32                 `protobuf:"varint,3,opt,name=tables,proto3" json:"tables,omitempty"`                  // the names that have a history
+	LatestS       int64                  `protobuf:"varint,4,opt,name=latest_s,json=latestS,proto3" json:"latest_s,omitempty"` // to which any can be restored, or zero
+	Needs         []uint64               `protobuf:"fixed64,5,rep,packed,name=needs,proto3" json:"needs,omitempty"`            // the other lines whose files it uses
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterPast) Reset() {
+	*x = ClusterPast{}
+	mi := &file_control_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterPast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterPast) ProtoMessage() {}
+
+func (x *ClusterPast) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterPast.ProtoReflect.Descriptor instead.
+func (*ClusterPast) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ClusterPast) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *ClusterPast) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
+}
+
+func (x *ClusterPast) GetTables() uint32 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+func (x *ClusterPast) GetLatestS() int64 {
+	if x != nil {
+		return x.LatestS
+	}
+	return 0
+}
+
+func (x *ClusterPast) GetNeeds() []uint64 {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
 type RestoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Backup        *BackupName            `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
@@ -3506,7 +3599,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3611,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3624,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -3624,7 +3717,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3729,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3742,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -3746,7 +3839,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3851,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3864,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3849,7 +3942,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3954,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3967,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3907,7 +4000,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4012,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4025,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3952,7 +4045,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4057,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4070,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -4031,7 +4124,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4136,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4149,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -4275,7 +4368,7 @@ type Repairs struct {
 
 func (x *Repairs) Reset() {
 	*x = Repairs{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4287,7 +4380,7 @@ func (x *Repairs) String() string {
 func (*Repairs) ProtoMessage() {}
 
 func (x *Repairs) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4300,7 +4393,7 @@ func (x *Repairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repairs.ProtoReflect.Descriptor instead.
 func (*Repairs) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Repairs) GetPartitions() uint32 {
@@ -4365,7 +4458,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4470,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4483,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -4536,7 +4629,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4641,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4654,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -4590,7 +4683,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4695,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4708,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -4657,7 +4750,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4669,7 +4762,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4682,7 +4775,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -4716,7 +4809,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4821,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4834,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -4770,7 +4863,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +4875,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +4888,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4835,7 +4928,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4847,7 +4940,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4860,7 +4953,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4881,7 +4974,7 @@ type Timeline_Window struct {
 
 func (x *Timeline_Window) Reset() {
 	*x = Timeline_Window{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4893,7 +4986,7 @@ func (x *Timeline_Window) String() string {
 func (*Timeline_Window) ProtoMessage() {}
 
 func (x *Timeline_Window) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5263,14 +5356,22 @@ const file_control_proto_rawDesc = "" +
 	"\x06last_s\x18\x02 \x01(\x03R\x05lastS\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +
 	"\x10TimelinesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x19\n" +
-	"\bonly_own\x18\x03 \x01(\bR\aonlyOwn\"W\n" +
+	"\bonly_own\x18\x03 \x01(\bR\aonlyOwn\x12\x12\n" +
+	"\x04line\x18\x04 \x01(\x06R\x04line\"\x8d\x01\n" +
 	"\fTimelineList\x123\n" +
 	"\ttimelines\x18\x01 \x03(\v2\x15.heatsink.v1.TimelineR\ttimelines\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xca\x03\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x124\n" +
+	"\bclusters\x18\x03 \x03(\v2\x18.heatsink.v1.ClusterPastR\bclusters\"|\n" +
+	"\vClusterPast\x12\x12\n" +
+	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x10\n" +
+	"\x03own\x18\x02 \x01(\bR\x03own\x12\x16\n" +
+	"\x06tables\x18\x03 \x01(\rR\x06tables\x12\x19\n" +
+	"\blatest_s\x18\x04 \x01(\x03R\alatestS\x12\x14\n" +
+	"\x05needs\x18\x05 \x03(\x06R\x05needs\"\xca\x03\n" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12/\n" +
 	"\x05point\x18Q \x01(\v2\x19.heatsink.v1.RestorePointR\x05point\x12\x14\n" +
@@ -5477,7 +5578,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),            // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),       // 1: heatsink.v1.GlobalIndex.Stage
@@ -5522,240 +5623,242 @@ var file_control_proto_goTypes = []any{
 	(*Timeline)(nil),             // 40: heatsink.v1.Timeline
 	(*TimelinesRequest)(nil),     // 41: heatsink.v1.TimelinesRequest
 	(*TimelineList)(nil),         // 42: heatsink.v1.TimelineList
-	(*RestoreRequest)(nil),       // 43: heatsink.v1.RestoreRequest
-	(*Restore)(nil),              // 44: heatsink.v1.Restore
-	(*AccessKey)(nil),            // 45: heatsink.v1.AccessKey
-	(*Usage)(nil),                // 46: heatsink.v1.Usage
-	(*AccessKeyId)(nil),          // 47: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),        // 48: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),        // 49: heatsink.v1.ClusterStatus
-	(*Repairs)(nil),              // 50: heatsink.v1.Repairs
-	(*NodeStatus)(nil),           // 51: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),           // 52: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),        // 53: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),    // 54: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),            // 55: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),          // 56: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),        // 57: heatsink.v1.RelayedAnswer
-	nil,                          // 58: heatsink.v1.Table.TagsEntry
-	nil,                          // 59: heatsink.v1.TableUpdate.SetTagsEntry
-	(*Timeline_Window)(nil),      // 60: heatsink.v1.Timeline.Window
-	nil,                          // 61: heatsink.v1.Timeline.TagsEntry
-	(*KeyAttribute)(nil),         // 62: heatsink.v1.KeyAttribute
-	(*Index)(nil),                // 63: heatsink.v1.Index
-	(*Preparation)(nil),          // 64: heatsink.v1.Preparation
-	(*Streams)(nil),              // 65: heatsink.v1.Streams
-	(*IndexCount)(nil),           // 66: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),         // 67: heatsink.v1.TableTraffic
-	(*UsageRates)(nil),           // 68: heatsink.v1.UsageRates
-	(*Throughput)(nil),           // 69: heatsink.v1.Throughput
-	(*StreamChange)(nil),         // 70: heatsink.v1.StreamChange
-	(*Route)(nil),                // 71: heatsink.v1.Route
-	(*DateRange)(nil),            // 72: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),      // 73: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),           // 74: heatsink.v1.BackupFile
-	(*Transfer)(nil),             // 75: heatsink.v1.Transfer
-	(*StoredPart)(nil),           // 76: heatsink.v1.StoredPart
-	(*IndexChoice)(nil),          // 77: heatsink.v1.IndexChoice
-	(*Revocations)(nil),          // 78: heatsink.v1.Revocations
-	(*Process)(nil),              // 79: heatsink.v1.Process
-	(*Traffic)(nil),              // 80: heatsink.v1.Traffic
-	(*StreamStatus)(nil),         // 81: heatsink.v1.StreamStatus
-	(*Identity)(nil),             // 82: heatsink.v1.Identity
-	(*NodeReport)(nil),           // 83: heatsink.v1.NodeReport
-	(*MemberReport)(nil),         // 84: heatsink.v1.MemberReport
-	(*UsageReport)(nil),          // 85: heatsink.v1.UsageReport
-	(*Empty)(nil),                // 86: heatsink.v1.Empty
-	(*TransferName)(nil),         // 87: heatsink.v1.TransferName
-	(*ListTransfersRequest)(nil), // 88: heatsink.v1.ListTransfersRequest
-	(*BackupSetRequest)(nil),     // 89: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),       // 90: heatsink.v1.HistoryRequest
-	(*UsageRequest)(nil),         // 91: heatsink.v1.UsageRequest
-	(*UpgradeRequest)(nil),       // 92: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),        // 93: heatsink.v1.NodeReportAck
-	(*MemberReportAck)(nil),      // 94: heatsink.v1.MemberReportAck
-	(*UsageReportAck)(nil),       // 95: heatsink.v1.UsageReportAck
-	(*TransferList)(nil),         // 96: heatsink.v1.TransferList
-	(*BackupSet)(nil),            // 97: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),        // 98: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),        // 99: heatsink.v1.BackupSetList
-	(*History)(nil),              // 100: heatsink.v1.History
-	(*UsagePage)(nil),            // 101: heatsink.v1.UsagePage
-	(*UpgradeStatus)(nil),        // 102: heatsink.v1.UpgradeStatus
+	(*ClusterPast)(nil),          // 43: heatsink.v1.ClusterPast
+	(*RestoreRequest)(nil),       // 44: heatsink.v1.RestoreRequest
+	(*Restore)(nil),              // 45: heatsink.v1.Restore
+	(*AccessKey)(nil),            // 46: heatsink.v1.AccessKey
+	(*Usage)(nil),                // 47: heatsink.v1.Usage
+	(*AccessKeyId)(nil),          // 48: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),        // 49: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),        // 50: heatsink.v1.ClusterStatus
+	(*Repairs)(nil),              // 51: heatsink.v1.Repairs
+	(*NodeStatus)(nil),           // 52: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),           // 53: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),        // 54: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),    // 55: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),            // 56: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),          // 57: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),        // 58: heatsink.v1.RelayedAnswer
+	nil,                          // 59: heatsink.v1.Table.TagsEntry
+	nil,                          // 60: heatsink.v1.TableUpdate.SetTagsEntry
+	(*Timeline_Window)(nil),      // 61: heatsink.v1.Timeline.Window
+	nil,                          // 62: heatsink.v1.Timeline.TagsEntry
+	(*KeyAttribute)(nil),         // 63: heatsink.v1.KeyAttribute
+	(*Index)(nil),                // 64: heatsink.v1.Index
+	(*Preparation)(nil),          // 65: heatsink.v1.Preparation
+	(*Streams)(nil),              // 66: heatsink.v1.Streams
+	(*IndexCount)(nil),           // 67: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),         // 68: heatsink.v1.TableTraffic
+	(*UsageRates)(nil),           // 69: heatsink.v1.UsageRates
+	(*Throughput)(nil),           // 70: heatsink.v1.Throughput
+	(*StreamChange)(nil),         // 71: heatsink.v1.StreamChange
+	(*Route)(nil),                // 72: heatsink.v1.Route
+	(*DateRange)(nil),            // 73: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),      // 74: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),           // 75: heatsink.v1.BackupFile
+	(*Transfer)(nil),             // 76: heatsink.v1.Transfer
+	(*StoredPart)(nil),           // 77: heatsink.v1.StoredPart
+	(*IndexChoice)(nil),          // 78: heatsink.v1.IndexChoice
+	(*Revocations)(nil),          // 79: heatsink.v1.Revocations
+	(*Process)(nil),              // 80: heatsink.v1.Process
+	(*Traffic)(nil),              // 81: heatsink.v1.Traffic
+	(*StreamStatus)(nil),         // 82: heatsink.v1.StreamStatus
+	(*Identity)(nil),             // 83: heatsink.v1.Identity
+	(*NodeReport)(nil),           // 84: heatsink.v1.NodeReport
+	(*MemberReport)(nil),         // 85: heatsink.v1.MemberReport
+	(*UsageReport)(nil),          // 86: heatsink.v1.UsageReport
+	(*Empty)(nil),                // 87: heatsink.v1.Empty
+	(*TransferName)(nil),         // 88: heatsink.v1.TransferName
+	(*ListTransfersRequest)(nil), // 89: heatsink.v1.ListTransfersRequest
+	(*BackupSetRequest)(nil),     // 90: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),       // 91: heatsink.v1.HistoryRequest
+	(*UsageRequest)(nil),         // 92: heatsink.v1.UsageRequest
+	(*UpgradeRequest)(nil),       // 93: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),        // 94: heatsink.v1.NodeReportAck
+	(*MemberReportAck)(nil),      // 95: heatsink.v1.MemberReportAck
+	(*UsageReportAck)(nil),       // 96: heatsink.v1.UsageReportAck
+	(*TransferList)(nil),         // 97: heatsink.v1.TransferList
+	(*BackupSet)(nil),            // 98: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),        // 99: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),        // 100: heatsink.v1.BackupSetList
+	(*History)(nil),              // 101: heatsink.v1.History
+	(*UsagePage)(nil),            // 102: heatsink.v1.UsagePage
+	(*UpgradeStatus)(nil),        // 103: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	62,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	62,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	63,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	63,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	58,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	63,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	59,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	64,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	64,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
-	65,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
+	65,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	66,  // 7: heatsink.v1.Table.streams:type_name -> heatsink.v1.Streams
 	0,   // 8: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	66,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	44,  // 10: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	67,  // 9: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	45,  // 10: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 11: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 12: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	67,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	68,  // 14: heatsink.v1.Table.consumed:type_name -> heatsink.v1.UsageRates
-	63,  // 15: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	68,  // 13: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	69,  // 14: heatsink.v1.Table.consumed:type_name -> heatsink.v1.UsageRates
+	64,  // 15: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 16: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 17: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 18: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 19: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 20: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	68,  // 21: heatsink.v1.IndexState.consumed:type_name -> heatsink.v1.UsageRates
-	62,  // 22: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	62,  // 23: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	63,  // 24: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	69,  // 21: heatsink.v1.IndexState.consumed:type_name -> heatsink.v1.UsageRates
+	63,  // 22: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	63,  // 23: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	64,  // 24: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 25: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 26: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 27: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
 	16,  // 28: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
 	16,  // 29: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 30: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	69,  // 31: heatsink.v1.Billing.warm:type_name -> heatsink.v1.Throughput
+	70,  // 31: heatsink.v1.Billing.warm:type_name -> heatsink.v1.Throughput
 	16,  // 32: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	59,  // 33: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	60,  // 33: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 34: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 35: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	64,  // 36: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	65,  // 36: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 37: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	70,  // 38: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
+	71,  // 38: heatsink.v1.TableUpdate.stream:type_name -> heatsink.v1.StreamChange
 	7,   // 39: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	25,  // 40: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	7,   // 41: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	71,  // 42: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	72,  // 42: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	26,  // 43: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	72,  // 44: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	72,  // 45: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	73,  // 46: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	73,  // 44: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	73,  // 45: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	74,  // 46: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	31,  // 47: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	48,  // 48: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	49,  // 48: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	2,   // 49: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	7,   // 50: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	74,  // 51: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	75,  // 51: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
 	39,  // 52: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
-	75,  // 53: heatsink.v1.Backup.transfer:type_name -> heatsink.v1.Transfer
+	76,  // 53: heatsink.v1.Backup.transfer:type_name -> heatsink.v1.Transfer
 	35,  // 54: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	75,  // 55: heatsink.v1.TransferRequest.transfer:type_name -> heatsink.v1.Transfer
+	76,  // 55: heatsink.v1.TransferRequest.transfer:type_name -> heatsink.v1.Transfer
 	7,   // 56: heatsink.v1.TransferRequest.table:type_name -> heatsink.v1.Table
-	76,  // 57: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
-	60,  // 58: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
-	61,  // 59: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
+	77,  // 57: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
+	61,  // 58: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
+	62,  // 59: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
 	40,  // 60: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
-	33,  // 61: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	39,  // 62: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
-	16,  // 63: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 64: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	77,  // 65: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 66: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 67: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 68: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 69: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	39,  // 70: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
-	46,  // 71: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	45,  // 72: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	78,  // 73: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	51,  // 74: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 75: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	79,  // 76: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	80,  // 77: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	81,  // 78: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
-	15,  // 79: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	50,  // 80: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	82,  // 81: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 82: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	83,  // 83: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	84,  // 84: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	85,  // 85: heatsink.v1.Control.ReportUsage:input_type -> heatsink.v1.UsageReport
-	82,  // 86: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 87: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 88: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 89: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 90: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 91: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 92: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 93: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 94: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 95: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	45,  // 96: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	86,  // 97: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	47,  // 98: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 99: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 100: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 101: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 102: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	43,  // 103: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	41,  // 104: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
-	39,  // 105: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
-	38,  // 106: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
-	87,  // 107: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
-	88,  // 108: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
-	89,  // 109: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	89,  // 110: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	89,  // 111: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	89,  // 112: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	86,  // 113: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	90,  // 114: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	91,  // 115: heatsink.v1.Control.DescribeUsage:input_type -> heatsink.v1.UsageRequest
-	92,  // 116: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	52,  // 117: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	53,  // 118: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	54,  // 119: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 120: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 121: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	54,  // 122: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	55,  // 123: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	56,  // 124: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	93,  // 125: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	94,  // 126: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
-	95,  // 127: heatsink.v1.Control.ReportUsage:output_type -> heatsink.v1.UsageReportAck
-	86,  // 128: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 129: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 130: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 131: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 132: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 133: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 134: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 135: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 136: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 137: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	45,  // 138: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	48,  // 139: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	86,  // 140: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 141: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 142: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 143: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 144: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 145: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	42,  // 146: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
-	35,  // 147: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
-	75,  // 148: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
-	75,  // 149: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
-	96,  // 150: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
-	97,  // 151: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	98,  // 152: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	99,  // 153: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	97,  // 154: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	49,  // 155: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	100, // 156: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	101, // 157: heatsink.v1.Control.DescribeUsage:output_type -> heatsink.v1.UsagePage
-	102, // 158: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	51,  // 159: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	86,  // 160: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	86,  // 161: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	86,  // 162: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 163: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	86,  // 164: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	86,  // 165: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	57,  // 166: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	125, // [125:167] is the sub-list for method output_type
-	83,  // [83:125] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	43,  // 61: heatsink.v1.TimelineList.clusters:type_name -> heatsink.v1.ClusterPast
+	33,  // 62: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	39,  // 63: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
+	16,  // 64: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 65: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	78,  // 66: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 67: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 68: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 69: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 70: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	39,  // 71: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
+	47,  // 72: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	46,  // 73: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	79,  // 74: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	52,  // 75: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 76: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	80,  // 77: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	81,  // 78: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	82,  // 79: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 80: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	51,  // 81: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	83,  // 82: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 83: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	84,  // 84: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	85,  // 85: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	86,  // 86: heatsink.v1.Control.ReportUsage:input_type -> heatsink.v1.UsageReport
+	83,  // 87: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 88: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 89: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 90: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 91: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 92: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 93: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 94: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 95: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 96: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	46,  // 97: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	87,  // 98: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	48,  // 99: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	32,  // 100: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 101: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 102: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 103: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	44,  // 104: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	41,  // 105: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
+	39,  // 106: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
+	38,  // 107: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
+	88,  // 108: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
+	89,  // 109: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
+	90,  // 110: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	90,  // 111: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	90,  // 112: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	90,  // 113: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	87,  // 114: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	91,  // 115: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	92,  // 116: heatsink.v1.Control.DescribeUsage:input_type -> heatsink.v1.UsageRequest
+	93,  // 117: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	53,  // 118: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	54,  // 119: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	55,  // 120: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 121: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 122: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	55,  // 123: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	56,  // 124: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	57,  // 125: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	94,  // 126: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	95,  // 127: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
+	96,  // 128: heatsink.v1.Control.ReportUsage:output_type -> heatsink.v1.UsageReportAck
+	87,  // 129: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 130: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 131: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 132: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 133: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 134: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 135: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 136: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 137: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 138: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	46,  // 139: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	49,  // 140: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	87,  // 141: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	35,  // 142: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 143: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 144: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 145: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 146: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	42,  // 147: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
+	35,  // 148: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
+	76,  // 149: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
+	76,  // 150: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
+	97,  // 151: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
+	98,  // 152: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	99,  // 153: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	100, // 154: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	98,  // 155: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	50,  // 156: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	101, // 157: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	102, // 158: heatsink.v1.Control.DescribeUsage:output_type -> heatsink.v1.UsagePage
+	103, // 159: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	52,  // 160: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	87,  // 161: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	87,  // 162: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	87,  // 163: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 164: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	87,  // 165: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	87,  // 166: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	58,  // 167: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	126, // [126:168] is the sub-list for method output_type
+	84,  // [84:126] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5777,14 +5880,14 @@ func file_control_proto_init() {
 	file_usage_proto_init()
 	file_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
-	file_control_proto_msgTypes[38].OneofWrappers = []any{}
+	file_control_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -240,17 +240,20 @@ type Transfer struct {
 	CsvDelimiter string               `protobuf:"bytes,13,opt,name=csv_delimiter,json=csvDelimiter,proto3" json:"csv_delimiter,omitempty"`
 	CsvHeader    []string             `protobuf:"bytes,14,rep,name=csv_header,json=csvHeader,proto3" json:"csv_header,omitempty"`
 	// Filled in by control.
-	Id            string          `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`
-	TableId       uint64          `protobuf:"fixed64,21,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	Status        Transfer_Status `protobuf:"varint,22,opt,name=status,proto3,enum=heatsink.v1.Transfer_Status" json:"status,omitempty"`
-	StartedMs     int64           `protobuf:"varint,23,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
-	EndedMs       int64           `protobuf:"varint,24,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	Items         int64           `protobuf:"varint,25,opt,name=items,proto3" json:"items,omitempty"`   // that were exported, or read and found valid
-	Bytes         int64           `protobuf:"varint,26,opt,name=bytes,proto3" json:"bytes,omitempty"`   // of those
-	Errors        int64           `protobuf:"varint,27,opt,name=errors,proto3" json:"errors,omitempty"` // the items that an import has left out
-	FailureCode   string          `protobuf:"bytes,28,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
-	LeastS        int64           `protobuf:"varint,30,opt,name=least_s,json=leastS,proto3" json:"least_s,omitempty"` // of an export without a time: the first second with every write that was acknowledged before the call, if the table told it in time
-	Failure       string          `protobuf:"bytes,29,opt,name=failure,proto3" json:"failure,omitempty"`              // while it is in progress: what holds it up
+	Id          string          `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`
+	TableId     uint64          `protobuf:"fixed64,21,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Status      Transfer_Status `protobuf:"varint,22,opt,name=status,proto3,enum=heatsink.v1.Transfer_Status" json:"status,omitempty"`
+	StartedMs   int64           `protobuf:"varint,23,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	EndedMs     int64           `protobuf:"varint,24,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	Items       int64           `protobuf:"varint,25,opt,name=items,proto3" json:"items,omitempty"`   // that were exported, or read and found valid
+	Bytes       int64           `protobuf:"varint,26,opt,name=bytes,proto3" json:"bytes,omitempty"`   // of those
+	Errors      int64           `protobuf:"varint,27,opt,name=errors,proto3" json:"errors,omitempty"` // the items that an import has left out
+	FailureCode string          `protobuf:"bytes,28,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
+	LeastS      int64           `protobuf:"varint,30,opt,name=least_s,json=leastS,proto3" json:"least_s,omitempty"` // of an export without a time: the first second with every write that was acknowledged before the call, if the table told it in time
+	Failure     string          `protobuf:"bytes,29,opt,name=failure,proto3" json:"failure,omitempty"`              // while it is in progress: what holds it up
+	// Only in an export's record: the manifest that its cluster had last written.
+	Line          uint64 `protobuf:"fixed64,31,opt,name=line,proto3" json:"line,omitempty"`
+	Round         uint64 `protobuf:"varint,32,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +461,20 @@ func (x *Transfer) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *Transfer) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *Transfer) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 type TransferName struct {
@@ -898,7 +915,7 @@ var File_transfer_proto protoreflect.FileDescriptor
 
 const file_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x0etransfer.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x0eshipping.proto\"\xd8\a\n" +
+	"\x0etransfer.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x0eshipping.proto\"\x82\b\n" +
 	"\bTransfer\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Transfer.KindR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1b\n" +
@@ -928,7 +945,9 @@ const file_transfer_proto_rawDesc = "" +
 	"\x06errors\x18\x1b \x01(\x03R\x06errors\x12!\n" +
 	"\ffailure_code\x18\x1c \x01(\tR\vfailureCode\x12\x17\n" +
 	"\aleast_s\x18\x1e \x01(\x03R\x06leastS\x12\x18\n" +
-	"\afailure\x18\x1d \x01(\tR\afailure\"\x1e\n" +
+	"\afailure\x18\x1d \x01(\tR\afailure\x12\x12\n" +
+	"\x04line\x18\x1f \x01(\x06R\x04line\x12\x14\n" +
+	"\x05round\x18  \x01(\x04R\x05round\"\x1e\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06EXPORT\x10\x00\x12\n" +

@@ -48,6 +48,8 @@ func (m *Transfer) CloneVT() *Transfer {
 	r.FailureCode = m.FailureCode
 	r.LeastS = m.LeastS
 	r.Failure = m.Failure
+	r.Line = m.Line
+	r.Round = m.Round
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -307,6 +309,12 @@ func (this *Transfer) EqualVT(that *Transfer) bool {
 		return false
 	}
 	if this.LeastS != that.LeastS {
+		return false
+	}
+	if this.Line != that.Line {
+		return false
+	}
+	if this.Round != that.Round {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -573,6 +581,21 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Round != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Line != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Line))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf9
 	}
 	if m.LeastS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastS))
@@ -1245,6 +1268,12 @@ func (m *Transfer) SizeVT() (n int) {
 	}
 	if m.LeastS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastS))
+	}
+	if m.Line != 0 {
+		n += 10
+	}
+	if m.Round != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Round))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2053,6 +2082,35 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeastS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Line", wireType)
+			}
+			m.Line = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Line = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -158,6 +158,8 @@ var introduced = map[Level][]string{
 		// Clocks.
 
 		// Backups and restores.
+		// Which cluster is meant. These need no gate: the catalog has nothing of them, and release 0.5 does without.
+		"TimelinesRequest.line", "TimelineList.clusters", "Transfer.line", "Transfer.round",
 
 		// Deletions.
 

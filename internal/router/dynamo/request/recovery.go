@@ -74,10 +74,18 @@ func (r *RestoreTableToPointInTime) Point() (point *wire.RestorePoint, err error
 	} else if at != nil {
 		point.AtS = int64(min(max(*at, 0), lastSecond))
 	}
-	if r.SourceCluster != "" {
-		if point.Line, err = keyspace.Parse(r.SourceCluster); err != nil {
-			return nil, item.Invalid("SourceCluster must be 16 hexadecimal digits")
-		}
+	point.Line, err = SourceCluster(r.SourceCluster)
+	return point, err
+}
+
+// SourceCluster returns the line that a cluster's ID stands for, or zero for none.
+func SourceCluster(id string) (uint64, error) {
+	if id == "" {
+		return 0, nil
 	}
-	return point, nil
+	line, err := keyspace.Parse(id)
+	if err != nil || line == 0 {
+		return 0, item.Invalid("SourceCluster must be a cluster's ID, which has 16 hexadecimal digits")
+	}
+	return line, nil
 }

@@ -1,0 +1,140 @@
+package backups
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/backup/shipped"
+	"heatsink/internal/rpc/wire"
+)
+
+// refounded is started from a copy of the catalog, and ships to the same store under a line of its own.
+func (c shippingCluster) refounded() shippingCluster {
+	twin := shippingCluster{cluster: newCluster(c.T), bucket: c.bucket, agent: &shippingAgent{store: c.agent.store}}
+	twin.store, twin.agents, twin.catalog, twin.calls = c.store, twin.agent, maps.Clone(c.catalog), c.calls+1000
+	for key, value := range twin.catalog {
+		if record := new(wire.ShippingRecord); key == "shipping" && record.UnmarshalVT(value) == nil {
+			record.Founding++
+			twin.catalog[key], _ = record.MarshalVT()
+		}
+	}
+	twin.seed = c.seed + 1
+	return twin
+}
+
+// D1024.
+func TestANamedClusterGivesOnlyWhatItShippedItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		var original uint64
+		c.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5 * time.Minute)
+			original = s.Manifest().Line
+		})
+		stopped := time.Now().Unix()
+		c.refounded().shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5 * time.Minute)
+			find := func(line uint64, at int64) (*wire.Backup, error) {
+				return s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", Line: line, AtS: at, Latest: at == 0})
+			}
+			_, err := find(0, stopped+120)
+			c.check(err)
+			if found, err := find(original, stopped+120); status.Code(err) != codes.OutOfRange {
+				t.Errorf("for a second that only the copy has shipped, the original gave %v, %v", found, err)
+			}
+			if found, err := find(original, 0); err != nil || found.Point.Line != original || found.Point.AtS > stopped {
+				t.Errorf("the original stopped in second %d, and its latest is %v, %v", stopped, found, err)
+			}
+			list, err := s.m.Pasts.ListTimelines(t.Context(), &wire.TimelinesRequest{Line: original})
+			if err != nil || len(list.Timelines) != 1 || list.Timelines[0].Line != original {
+				t.Errorf("the original's timelines are %v, %v", list, err)
+			}
+		})
+	})
+}
+
+// D1025.
+func TestAClusterNamesTheEarlierIDsThatItNeedsAndNoticesTheirFilesGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		var before *wire.ShippingManifest
+		c.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5 * time.Minute)
+			before = s.Manifest()
+		})
+		c.refounded().shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5 * time.Minute)
+			list, err := s.m.Pasts.ListTimelines(t.Context(), new(wire.TimelinesRequest))
+			c.check(err)
+			if len(list.Clusters) != 1 || !slices.Equal(list.Clusters[0].Needs, []uint64{before.Line}) || len(s.HeldUp()) > 0 {
+				t.Fatalf("the clusters are %v, and it is held up by %q", list.Clusters, s.HeldUp())
+			}
+			folder, saved := "data/"+shipped.OpenWindow(before.Tables[0]).Newest.Id, map[string][]byte{}
+			files, _ := c.bucket.List(t.Context(), folder)
+			for name := range files {
+				saved[name], _ = c.bucket.Get(t.Context(), name)
+			}
+			c.check(c.store.DeleteFolder(t.Context(), folder))
+
+			time.Sleep(6 * time.Minute)
+			if problems := s.HeldUp(); len(problems) != 1 || !strings.Contains(problems[0], folder) {
+				t.Errorf("without %s, it is held up by %q", folder, problems)
+			}
+			if _, err := s.m.restorable(t.Context(), &wire.RestoreRequest{Point: &wire.RestorePoint{Table: "players", Latest: true}}); err != nil {
+				t.Errorf("the table has not been copied again: %v", err)
+			}
+			for name, data := range saved {
+				c.check(c.bucket.Put(t.Context(), name, data))
+			}
+			if time.Sleep(2 * time.Minute); len(s.HeldUp()) > 0 {
+				t.Errorf("with the files back, it is held up by %q", s.HeldUp())
+			}
+		})
+	})
+}
+
+// D1026.
+func TestAClientTokenBelongsToOneCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		export := func(c shippingCluster, s *Shipper, token string) string {
+			time.Sleep(5 * time.Minute)
+			started, err := s.m.Transfers.Start(t.Context(), c.origin(), &wire.TransferRequest{Transfer: &wire.Transfer{Table: "players", Bucket: "out", ClientToken: token}})
+			c.check(err)
+			if ended := c.exportAfter(s, started, 3*time.Minute); ended.Status != wire.Transfer_COMPLETED {
+				t.Fatalf("the export is %v", ended)
+			}
+			return started.Id
+		}
+		c := newShippingCluster(t)
+		var early string
+		c.shipping(time.Minute, func(s *Shipper) { early = export(c, s, "early") })
+		twin := c.refounded()
+		twin.shipping(time.Minute, func(s *Shipper) {
+			if again := export(twin, s, "early"); again != early {
+				t.Errorf("after a power cut, a token began export %s as well as %s", again, early)
+			}
+			var originals string
+			c.shipping(time.Minute, func(s *Shipper) { originals = export(c, s, "nightly") })
+			if own := export(twin, s, "nightly"); own == originals || export(twin, s, "nightly") != own {
+				t.Errorf("the original's export is %s, and its copy's %s", originals, own)
+			}
+
+			theirs := &wire.Transfer{Kind: wire.Transfer_IMPORT, Id: originals, Table: "prices", TableId: 77, ClientToken: "nightly", Status: wire.Transfer_COMPLETED}
+			c.check(c.store.PutTransfer(t.Context(), theirs))
+			started, err := s.m.Transfers.Start(t.Context(), twin.origin(), &wire.TransferRequest{
+				Transfer: &wire.Transfer{Kind: wire.Transfer_IMPORT, Table: "prices", Bucket: "out", ClientToken: "nightly"},
+				Table:    &wire.Table{Name: "prices", PartitionKey: &wire.KeyAttribute{Name: "pk", Type: "S"}, Billing: &wire.Billing{ReadUnits: 1, WriteUnits: 1}},
+			})
+			if err != nil || started.Id == theirs.Id {
+				t.Errorf("beside another cluster's import, it began %v, %v", started, err)
+			}
+		})
+	})
+}
