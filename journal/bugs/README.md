@@ -19,6 +19,11 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 
 | | what happened | state |
 |---|---|---|
+| [D1003](d1003-a-throttled-transaction-commits-later.md) | a throttled transaction committed later, after a change of leaders | fixed |
+| [D1004](d1004-a-throttled-retrys-copy-is-stored.md) | a copy of a throttled retry was stored, if the retry had the earlier date | fixed |
+| [D1005](d1005-a-write-rejected-for-its-date-is-stored.md) | a write that was rejected for its UUIDv7's date was stored seconds later | fixed |
+| [D1006](d1006-a-claim-skipped-after-a-split.md) | after a split, three reused tokens in four committed a second transaction | fixed |
+| [D1260](d1260-denials-that-end-early.md) | a merge or a storm could end a denial early | fixed |
 | [D700](d700-a-reader-skips-records.md) | a stream's reader can skip records without an error | fixed |
 | [D711](d711-a-word-before-the-logs-are-read.md) | `trust-disks` could pass an old copy of the catalog in a process's first moments | fixed |
 | [D1](d1-logged-split-deleted.md) | a replica that had logged a split deleted the last copy of acknowledged writes | fixed |

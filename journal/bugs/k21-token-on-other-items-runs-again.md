@@ -58,7 +58,7 @@ Each side sees just what it would if the other transaction didn't exist. A trans
 It would have to take a write for every transaction in the cluster, those of hot keys too. Nothing smaller would do: claiming in some other table that both routers happen to know would pass the marked test, and mend nothing.
 
 **Checked by an independent tester**, on paper. The proof holds for a cut that keeps a router from the token's majority, given the promise that whatever has a majority serves. It says nothing of smaller faults.
-A claim is also skipped if its partition's leader is unknown or silent, and given up after 250 ms, which is less than a failover after a pause. Waiting for the next leader would mend those cases, and cost only time.
+A claim is also skipped if its partition's leader is unknown or silent, and given up after 250 ms, which is less than a failover after a pause. Waiting for the next leader would mend those cases, and cost only time. A claim now [looks for its leader](d1006-a-claim-skipped-after-a-split.md), for those 250 ms.
 
 ## How it ended
 

@@ -76,7 +76,7 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 		}
 		return Evaluation{Outcome: first, Effort: lookupEffort}
 	}
-	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
+	if err := b.checkForgotten(req); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
 	}
 	if len(req.BarResult) > 0 {

@@ -38,7 +38,7 @@ const IDLife = (keepMs + maxSkewMs) * time.Millisecond
 const (
 	errForgotten item.Invalid = "The request ID is a UUIDv7 dated so long ago that its result may have been forgotten. This attempt had no effect; an earlier one may have"
 	errStale     item.Invalid = "The request was signed at about the time of writes whose IDs have been forgotten, so it may be a late copy of one. This attempt had no effect; an earlier one may have"
-	errFuture    item.Invalid = "The request ID is a UUIDv7 dated more than 5 minutes ahead. This attempt had no effect"
+	errFuture    item.Invalid = wire.DatedAhead
 )
 
 var mismatch = marshal(&wire.WriteResult{Status: wire.WriteResult_MISMATCH})
@@ -217,18 +217,18 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 	}
 }
 
-// checkDate bars a UUIDv7 without a record if it might once have had one. That
-// compares only dates that clients wrote, so no clock of ours can let one apply twice.
-// The wall clock merely keeps a date far ahead from barring everybody's IDs later on.
-// The signature's date, which a router has checked, stands in for a voter whose clock is unknown.
-func (b Basis) checkDate(req *wire.Request) error {
-	switch date, ok := latecopy.UUIDDate(req.RequestId, req.RandomId); {
-	case !ok:
-		return nil
-	case date <= b.forgottenUUIDMs:
+// checkForgotten rejects a write without a record if it might once have had one. That compares only dates that clients
+// wrote, so no clock of ours can let one apply twice. Such a rejection needs no record, since every copy will meet it too.
+func (b Basis) checkForgotten(req *wire.Request) error {
+	if date, ok := latecopy.UUIDDate(req.RequestId, req.RandomId); ok && date <= b.forgottenUUIDMs {
 		return errForgotten
-	case int64(date)-latecopy.MaxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, req.SignedMs)):
-		return errFuture
 	}
-	return nil
+	return b.checkSigned(req.SignedMs)
+}
+
+// datedAhead reports whether the ID is a UUIDv7 whose date, once forgotten, would bar everybody's IDs. Time lifts that, so its rejection is recorded.
+// The signature's date, which a router has checked, stands in for a voter whose clock is unknown.
+func (b Basis) datedAhead(req *wire.Request) bool {
+	date, ok := latecopy.UUIDDate(req.RequestId, req.RandomId)
+	return ok && int64(date)-latecopy.MaxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, req.SignedMs))
 }

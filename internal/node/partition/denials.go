@@ -2,13 +2,14 @@ package partition
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A retry is throttled only on its leader's word that no attempt has taken effect. That denial is logged and filed under the
@@ -22,7 +23,8 @@ const (
 	// After denialLifeMs no router would accept an earlier attempt's signature.
 	denialLifeMs = uint64(latecopy.Life / time.Millisecond)
 
-	denialBytes = 8 + 1
+	denialBytes = 8 + 1 // a fingerprint and a count
+	tryBytes    = 4     // follow those in a block that has tries. Its key has one more byte
 	blockEffort = lookupEffort / 8
 
 	// A hash's blocks are in the order of their dates, so that a write reads only the last seconds'. But an SDK's count stops an attempt of any date.
@@ -41,23 +43,50 @@ type DenialList struct {
 func (l *DenialList) Len() int { return l.count }
 
 type blockName struct {
-	hash   uint64
-	signed int64
+	hash     uint64
+	signed   int64
+	hasTries bool
 }
 
-// Add takes the wire.WriteName of a write, and its attempt that is to be throttled.
-func (l *DenialList) Add(hash uint64, name [nameBytes]byte, throttled wire.Attempt) {
-	at := blockName{hash, throttled.Signed()}
+// Add takes the wire.WriteName of a write, and its attempt that is to be throttled. A try takes level.WholeDenials.
+// Without one, the denial stops every attempt of its second that no SDK's own ID shows to be later.
+func (l *DenialList) Add(hash uint64, name [nameBytes]byte, throttled wire.Attempt, try wire.SDKTry) {
+	at := blockName{hash, throttled.Signed(), try != 0}
 	block := l.blocks[at]
 	if block == nil {
 		if l.blocks == nil {
 			l.blocks = map[blockName]*wire.DenialsCommand_Block{}
 		}
-		block = &wire.DenialsCommand_Block{Hash: hash, SignedS: at.signed}
+		block = &wire.DenialsCommand_Block{Hash: hash, SignedS: at.signed, HasTries: at.hasTries}
 		l.blocks[at], l.command.Blocks = block, append(l.command.Blocks, block)
 	}
 	block.Writes = append(binary.BigEndian.AppendUint64(block.Writes, wire.Fingerprint(name)), throttled.Count())
+	if at.hasTries {
+		block.Writes = binary.BigEndian.AppendUint32(block.Writes, uint32(try))
+	}
 	l.count++
+}
+
+// denialsIn yields the fingerprint and the bytes that follow it, for each write of a block.
+func denialsIn(writes []byte, hasTries bool) iter.Seq2[uint64, []byte] {
+	size := denialBytes
+	if hasTries {
+		size += tryBytes
+	}
+	return func(yield func(uint64, []byte) bool) {
+		for len(writes) >= size && yield(binary.BigEndian.Uint64(writes), writes[8:size]) {
+			writes = writes[size:]
+		}
+	}
+}
+
+// decodeDenial takes what denialsIn has yielded.
+func decodeDenial(signed int64, rest []byte) wire.Denial {
+	var try wire.SDKTry
+	if len(rest) > 1 {
+		try = wire.SDKTry(binary.BigEndian.Uint32(rest[1:]))
+	}
+	return wire.DenialOf(wire.NewAttempt(signed, rest[0]), try)
 }
 
 // Command returns what is to be logged. FileCounts takes level.FiledCounts.
@@ -100,13 +129,17 @@ func applyDenials(w store.Writer, st *wire.PartitionState, cmd *wire.DenialsComm
 	volume := d.Volumes[d.Open]
 	for _, block := range cmd.Blocks {
 		// The partition and its count of entries only keep one block from replacing another.
-		w.Set(denialKey(st.Desc.Table, d.Open, block.Hash, uint64(block.SignedS), st.Desc.Id+st.Applied), block.Writes)
-		for denial := range slices.Chunk(block.Writes, denialBytes) {
-			if count := denial[8]; cmd.FileCounts && count > 1 {
-				w.Set(denialKey(st.Desc.Table, d.Open, block.Hash, byCount, binary.BigEndian.Uint64(denial), uint64(count)), []byte{count})
-			}
+		key := denialKey(st.Desc.Table, d.Open, block.Hash, uint64(block.SignedS), st.Desc.Id+st.Applied)
+		if block.HasTries {
+			key = append(key, tryBytes)
 		}
-		volume.Count += uint32(len(block.Writes) / denialBytes)
+		w.Set(key, block.Writes)
+		for fingerprint, rest := range denialsIn(block.Writes, block.HasTries) {
+			if count := rest[0]; cmd.FileCounts && count > 1 {
+				w.Set(denialKey(st.Desc.Table, d.Open, block.Hash, byCount, fingerprint, uint64(count)), []byte{count})
+			}
+			volume.Count++
+		}
 		d.LatestSignedS = max(d.LatestSignedS, block.SignedS)
 	}
 	volume.LatestMs = max(st.ClockMs, 1)
@@ -141,13 +174,28 @@ func joinDenials(left, right *wire.PartitionState) {
 		return uint64(max(int64(left.ClockMs+ms-right.ClockMs), 1))
 	}
 	ours := denialsOf(left)
+	filled := min(filledSinceTurn(ours, ours.Open), filledSinceTurn(theirs, ours.Open))
 	for i, volume := range ours.Volumes { // pieces inherit their parent's counts, so a sum would count those twice
 		volume.Count, volume.LatestMs = max(volume.Count, theirs.Volumes[i].Count), max(volume.LatestMs, onLeft(theirs.Volumes[i].LatestMs))
 	}
-	if open := ours.Volumes[ours.Open]; ours.Open != theirs.Open { // the right's newest are dropped next, so a whole volume must come first
+	if open := ours.Volumes[ours.Open]; level.Level(left.Level) >= level.WholeDenials {
+		open.Count = min(open.Count, filled)
+	} else if ours.Open != theirs.Open { // replicas of release 0.5 must come to the same state
 		open.Count = min(open.Count, 1)
 	}
 	ours.LatestSignedS, ours.DroppedMs = max(ours.LatestSignedS, theirs.LatestSignedS), max(ours.DroppedMs, onLeft(theirs.DroppedMs))
+}
+
+// filledSinceTurn returns the highest count that a merge may leave the open volume with. Once that is full the other is dropped,
+// and by then a whole volume must have followed this side's denials there.
+func filledSinceTurn(side *wire.Denials, open uint32) uint32 {
+	switch {
+	case side.Volumes[(open+1)%volumes].Count == 0:
+		return math.MaxUint32
+	case side.Open != open:
+		return 1 // zero would say that there is nothing to delete
+	}
+	return max(side.Volumes[open].Count, 1)
 }
 
 // denialsSpanMs returns for how long, at least, no denial has been made that has since been dropped for want of room. It is negative if none ever was.
@@ -158,7 +206,7 @@ func denialsSpanMs(st *wire.PartitionState) int64 {
 	return -1
 }
 
-// denied reports whether a later attempt of the write may have been throttled. It stops looking once the effort has passed the limit.
+// denied reports whether a logged denial stops the write (wire.Denial). It stops looking once the effort has passed the limit.
 //
 // If the attempt is older than the denials on record, it is refused if any of those is of its key. That spares the storm's bystanders.
 func (b Basis) denied(disk store.Reader, q request, req *wire.Request, maxEffort int) (denied bool, effort int) {
@@ -177,11 +225,11 @@ func (b Basis) denied(disk store.Reader, q request, req *wire.Request, maxEffort
 		prefix := denialKey(b.table, volume, q.hash)
 		span := store.Span{Start: denialKey(b.table, volume, q.hash, uint64(from)), End: denialKey(b.table, volume, q.hash, byCount)}
 		disk.Scan(span, false, func(key, writes []byte) bool {
-			signed := int64(binary.BigEndian.Uint64(key[len(prefix):]))
+			signed, hasTries := int64(binary.BigEndian.Uint64(key[len(prefix):])), len(key) > len(prefix)+8+8
 			effort += blockEffort + len(writes)/bytesPerEffort
-			for denied = predatesRecord; len(writes) >= denialBytes && !denied; writes = writes[denialBytes:] {
-				throttled := wire.NewAttempt(signed, writes[8])
-				denied = binary.BigEndian.Uint64(writes) == fingerprint && (attempt.GivesWayTo(throttled, req.PredatesMemory) || attempt.TiesWith(throttled))
+			denied = predatesRecord
+			for of, rest := range denialsIn(writes, hasTries) {
+				denied = denied || of == fingerprint && decodeDenial(signed, rest).Place(req, req.PredatesMemory) != wire.Later
 			}
 			return !denied && effort <= maxEffort
 		})
@@ -189,7 +237,7 @@ func (b Basis) denied(disk store.Reader, q request, req *wire.Request, maxEffort
 	return denied, effort
 }
 
-// retryWasDenied reports whether an attempt with a higher count is on record.
+// retryWasDenied reports whether an attempt with a higher count is on record, which stops an SDK's at any date.
 func (b Basis) retryWasDenied(disk store.Reader, hash, fingerprint uint64, count byte) (found bool) {
 	for volume := uint32(0); volume < volumes && !found; volume++ {
 		key := func(count uint64) []byte { return denialKey(b.table, volume, hash, byCount, fingerprint, count) }

@@ -2,21 +2,25 @@ package partition
 
 import (
 	"encoding/binary"
+	"math"
 	"testing"
 	"time"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // denyMany logs so many denials of one key's writes, a thousand in each millisecond.
-func (t *table) denyMany(hash uint64, n int) {
+func (t *table) denyMany(hash uint64, n int) { t.denyAttempts(hash, n, 2) }
+
+func (t *table) denyAttempts(hash uint64, n int, count byte) {
 	for ; n > 0; n -= 1000 {
 		var list DenialList
 		for i := range 1000 {
 			var name [nameBytes]byte
 			binary.BigEndian.PutUint64(name[:], uint64(n+i))
-			list.Add(hash, name, wire.NewAttempt(t.now().Unix(), 2))
+			list.Add(hash, name, wire.NewAttempt(t.now().Unix(), count), 0)
 		}
 		t.logDenials(hash, &list)
 	}
@@ -57,9 +61,39 @@ func TestADenialStopsAHeldAttemptUntilItIsDropped(t *testing.T) {
 		held := increment(key).as("held").signed(tb.now()).request()
 		held.Attempt, held.CheckDenials = 1, true
 		var list DenialList
-		list.Add(held.Hash, requestOf(held).name, wire.NewAttempt(tb.now().Unix(), 2))
+		list.Add(held.Hash, requestOf(held).name, wire.NewAttempt(tb.now().Unix(), 2), 0)
 		tb.logDenials(held.Hash, &list)
 		tb.denyMany(held.Hash, later)
 		expect(t, tb.serve(held).Refusal, want)
+	}
+}
+
+func TestAMergeDoesNotHastenTheEndOfEitherSidesDenials(t *testing.T) {
+	const almost = DenialsKept - 2000
+	for _, c := range []struct{ before, after, neighbours int }{
+		{before: DenialsKept - 1000, after: 2000, neighbours: 2*DenialsKept - 2000}, // the same volume is open, and the neighbour's is nearly full
+		{before: DenialsKept - 1000, after: 2000, neighbours: almost},
+		{neighbours: 2*DenialsKept - 2000},
+	} {
+		for _, neighbour := range []uint64{0, math.MaxUint64} {
+			tb := newTable()
+			tb.parts[0].state.Level = uint32(level.WholeDenials)
+			tb.split(max(hashOf(key), neighbour))
+			held := increment(key).as("held").signed(tb.now()).request()
+			held.Attempt, held.CheckDenials = 1, true
+			tb.denyAttempts(neighbour, c.neighbours, 1)
+			tb.denyAttempts(held.Hash, c.before, 1)
+			var list DenialList
+			for range 1000 { // which fills the volume
+				list.Add(held.Hash, requestOf(held).name, wire.NewAttempt(tb.now().Unix(), 2), 0)
+			}
+			tb.logDenials(held.Hash, &list)
+			tb.denyAttempts(held.Hash, c.after, 1)
+			tb.merge(0)
+			tb.denyAttempts(neighbour, almost-c.after, 1)
+			expect(t, tb.serve(held).Refusal, wire.Refusal_BUSY)
+			tb.denyAttempts(neighbour, 2*DenialsKept+2000, 1)
+			expect(t, tb.serve(held).Refusal, wire.Refusal_NOT_REFUSED)
+		}
 	}
 }

@@ -226,6 +226,28 @@ func TestAUUIDv7IsSafeForEver(t *testing.T) {
 	expect(t, tb.do(tooEarly), counted(3))
 }
 
+// D1005.
+func TestARejectionForADateAheadOutlastsItsCauseAndBarsNoOtherID(t *testing.T) {
+	tb := newTable()
+	soon, late := increment(key).as(uuid7(epoch.Add(303*time.Second))).signed(epoch), increment(key).as(uuid7(epoch.Add(24*time.Hour)))
+	barred := increment(key).as(uuid7(epoch.Add(304 * time.Second))).signed(epoch)
+	bar := barred.request()
+	bar.Bar = wire.Refusal_BUSY
+	expect(t, tb.do(soon), string(errFuture))
+	expect(t, tb.do(late.signed(epoch)), string(errFuture))
+	expect(t, len(tb.serve(bar).Body), 0)
+
+	tb.wait(6 * time.Second)
+	expect(t, tb.do(soon), string(errFuture))
+	expect(t, tb.serve(barred.request()).Refusal, wire.Refusal_BUSY)
+	tb.wait(15 * time.Minute)
+	expect(t, tb.do(late.signed(tb.now())), string(errFuture)) // which is recorded again
+
+	tb.wait(2 * time.Hour)
+	expect(t, tb.do(soon), string(errStale))
+	expect(t, tb.do(increment(key).as(uuid7(tb.now())).signed(tb.now())), counted(1))
+}
+
 func TestOtherIDsHaveNoDate(t *testing.T) {
 	tb := newTable()
 	for i, id := range []string{"ffffffff-ffff-4abc-9def-0123456789ab", "ffffffffffff7abc9def0123456789ab"} {

@@ -38,7 +38,7 @@ func TestADenialBindsEveryLaterLeader(t *testing.T) {
 		},
 		"another table's storm": func(st *stage) {
 			for i := range uint64(2 * unseenPerGeneration) {
-				st.actors["a"].shard.server.unseen.note(i, [16]byte{}, denial{at: st.now})
+				st.actors["a"].shard.server.unseen.note(st.now, i, [16]byte{}, wire.Throttle{})
 			}
 		},
 	}
@@ -161,10 +161,10 @@ func TestUnderAnOwnIDALaterDateIsServedAfterADenialAndAppliesOnce(t *testing.T) 
 func TestNoAttemptFollowsTwoCallsThatWereThrottledInItsSecond(t *testing.T) {
 	var u unseenIDs
 	for _, call := range []string{"a", "b"} {
-		u.note(1, [16]byte{}, denial{time.Second, wire.NewAttempt(9, 0), wire.Throttle{Try: wire.NewSDKTry([]byte(call), 1)}})
+		u.note(time.Second, 1, [16]byte{}, wire.Throttle{Attempt: wire.NewAttempt(9, 0), Try: wire.NewSDKTry([]byte(call), 1)})
 	}
 	for _, call := range []string{"a", "b"} {
-		if !u.find(fingerprint(1, [16]byte{})).ties(&wire.Request{SignedMs: 9000, SdkTry: uint32(wire.NewSDKTry([]byte(call), 2))}) {
+		if d, _ := u.find(fingerprint(1, [16]byte{})); d.Place(&wire.Request{SignedMs: 9000, SdkTry: uint32(wire.NewSDKTry([]byte(call), 2))}, false) != wire.Tied {
 			t.Errorf("call %s's second attempt may have been made before the other call", call)
 		}
 	}

@@ -46,9 +46,10 @@ package shard
 //     Those for one node leave together, once a millisecond, or less often if the node is slow to answer. They cost no budget.
 //  2. The leader looks among the writes that it has received and not yet answered, and then among its results (retry_inquiry.go).
 //     If it finds the ID, the router sends the write again, and it gets the first result.
-//  3. Otherwise the leader logs a denial: 8 bytes of the ID's hash, the attempt's count and its date (retry_denials.go). They
-//     share an entry, which leaves with the partition's next write, or once it has eight of them, or after 15 ms. Committing that
-//     entry also proves that the leader had not been replaced.
+//  3. Otherwise the leader logs a denial: 8 bytes of the ID's hash, the attempt's count and its date, and under an application's
+//     own ID or a token, which of its SDK's calls it belongs to (retry_denials.go). They share an entry, which leaves with the
+//     partition's next write, or once it has eight of them, or after 15 ms. Committing that entry also proves that the leader
+//     had not been replaced.
 //  4. The router answers "throttled".
 //
 // If the leader can't be reached or can't log, the answer is a 503, which promises nothing about other attempts.
@@ -56,19 +57,19 @@ package shard
 // A router also inquires when a hot key's write was lost with one leader, and the next refuses it. The denial stops the lost try
 // like any abandoned attempt, so the refusal can be passed on. Until it has that denial, the write's outcome is unknown.
 //
-// A denial must stop earlier attempts, and yet let the next retry through. The leader refuses an attempt if any of these holds
-// (attempt.go):
+// A denial must stop earlier attempts, and yet let the next retry through. One rule decides that, from what was logged
+// (wire/denial.go). An attempt is served only if it shows itself to be later than every throttled one:
 //
-//   - Its count is lower. Under an SDK's ID that holds whatever its date, so a clock that is set back changes nothing.
-//   - It has an application's own ID or a token, and its date is earlier.
-//   - It has the same date, and no count shows it to be the later one. That covers a proxy's copy.
-//   - It had reached its router before the denial was made, and no count shows it to be the later one.
+//   - Under an SDK's ID, by a higher count at any date, or by a later date with an equal count.
+//   - Under an application's own ID or a token, by a later date, or in the same second by a higher count of the same SDK call.
+//     Under a token it must also have no lower count than one that was throttled in its last 2 s, since SDKs set their clocks back.
+//   - Unless an SDK's ID has a higher count, it must also have reached its router after the denial was made.
 //
 // Separately, a router sends a write only while its client is still connected, and the leader has it check again if a denial may
 // have come since (retry_unseen.go). That stops an abandoned attempt whatever its date.
 //
-// A leader keeps its latest denials in memory too. It reads those on the disk only for an attempt that one which it doesn't
-// remember could stop, as after a failover.
+// A leader caches its latest denials in memory. It reads those on the disk only for an attempt that one which it doesn't
+// remember could stop, as after a failover. retry_property_test.go checks that every leader gives the log's verdict.
 //
 // # Bars
 //
@@ -84,9 +85,9 @@ package shard
 // # Obstacles
 //
 // An obstacle is a reason for a rejection that another attempt may not meet: a missing table, an item that doesn't fit its
-// table's keys, a revoked or denied access key, or an ID that this router won't take. There is no item to hold a bar, and
-// Heatsink keeps no other record of it (obstacles.go). So an SDK's retry that meets one is unknown. A transaction that also names
-// a sound table is an exception: a result there is its answer, and a bar there rules out every attempt.
+// table's keys, a revoked or denied access key, a signature's date, or an ID that this router won't take. There is no item to
+// hold a bar, and Heatsink keeps no other record of it (obstacles.go). So an SDK's retry that meets one is unknown. A transaction
+// that also names a sound table is an exception: a result there is its answer, and a bar there rules out every attempt.
 //
 // # Late copies
 //

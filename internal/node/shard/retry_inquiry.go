@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // An inquiryJob tells a router which of the writes that it is about to refuse have taken effect, or may yet.
@@ -36,7 +37,7 @@ type witness struct {
 
 	lead    *leadership
 	proving bool
-	denials *partition.DenialList // nil until the cluster's level lets them be logged
+	denials *partition.DenialList // nil unless it is proving
 }
 
 func inquire(s *server, c *call) {
@@ -56,7 +57,7 @@ func inquire(s *server, c *call) {
 		if finding == wire.Unseen && (slices.Contains(w.inLog, name) || s.unanswered.has(c.req.Table, hash, name)) {
 			finding = wire.Seen
 		} else if finding == wire.Unseen { // now, since an attempt may arrive while the job runs
-			s.unseen.note(c.req.Table, name, denial{s.now, c.req.InquiredAttempt(len(j.findings)), c.req.InquiredThrottle(len(j.findings))})
+			s.unseen.note(s.now, c.req.Table, name, c.req.InquiredThrottle(len(j.findings)))
 		}
 		j.findings, j.witness = append(j.findings, finding), append(j.witness, w)
 	}
@@ -109,7 +110,11 @@ func (j *inquiryJob) finish() {
 	for hash, name := range wire.Inquired(j.call.req.Body) {
 		if w := j.witness[i]; j.findings[i] == wire.Unseen {
 			if j.prove(w); w.denials != nil {
-				w.denials.Add(hash, name, j.call.req.InquiredAttempt(i))
+				t := j.call.req.InquiredThrottle(i)
+				if !j.s.host.Level().Allows(level.WholeDenials) {
+					t.Try = 0
+				}
+				w.denials.Add(hash, name, t.Attempt, t.Try)
 			}
 		}
 		i++
@@ -126,7 +131,7 @@ func (j *inquiryJob) prove(w *witness) {
 		return
 	}
 	done := func(finding wire.Finding) {
-		if w.lasts() {
+		if w.lasts() && j.s.unseen.forgotten.at < j.call.arrived { // until now only the memory of the denial could stop a write
 			w.finding = finding
 		}
 		j.conclude()

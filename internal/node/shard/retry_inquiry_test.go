@@ -7,11 +7,15 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+func inquiryAbout(write *wire.Request) *wire.Request {
+	inquiry := &wire.Request{Table: write.Table, Hash: write.Hash, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, write)}
+	inquiry.Attempts, inquiry.SdkTries = []uint64{uint64(wire.AttemptOf(write))}, []uint32{write.SdkTry}
+	return inquiry
+}
+
 func (st *stage) wantFinding(name string, write *wire.Request, want wire.Finding) {
 	st.t.Helper()
-	inquiry := &wire.Request{Table: write.Table, Hash: write.Hash, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, write)}
-	inquiry.Attempts = []uint64{uint64(wire.AttemptOf(write))}
-	if reply := st.ask(name, inquiry); len(reply.Body) != 1 || reply.Body[0] != want {
+	if reply := st.ask(name, inquiryAbout(write)); len(reply.Body) != 1 || reply.Body[0] != want {
 		st.t.Fatalf("%s answered %v, want finding %d", name, reply, want)
 	}
 }
@@ -121,7 +125,7 @@ func TestARouterMustLookForItsClientAgainIfARetryMayHaveBeenThrottledSince(t *te
 		"by the last leader": func(st *stage) { st.kill("a") },
 		"and forgotten in a storm": func(st *stage) {
 			for i := range uint64(2 * unseenPerGeneration) {
-				st.actors["a"].shard.server.unseen.note(i, [16]byte{}, denial{at: st.now})
+				st.actors["a"].shard.server.unseen.note(st.now, i, [16]byte{}, wire.Throttle{})
 			}
 		},
 	} {

@@ -20,10 +20,10 @@ import (
 //
 // See journal/bugs/d51-an-attempt-that-was-given-up.md.
 
-// unseenPerGeneration bounds unseenIDs to about 11 MB, which last for 6 s at 10,000 checked refusals a second.
+// unseenPerGeneration bounds unseenIDs to about 13 MB, which last for 6 s at 10,000 checked refusals a second.
 const unseenPerGeneration = 1 << 16
 
-// unseenIDs remembers a shard's latest denials, which spares nearly all writes a look at those on the disk. It outlasts splits and terms.
+// unseenIDs caches a shard's latest denials, which spares nearly all writes a look at those on the disk. It outlasts splits and terms.
 type unseenIDs struct {
 	newer, older map[uint64]denial
 	noted        horizon // of all of them
@@ -31,20 +31,12 @@ type unseenIDs struct {
 	forgotten    horizon // of those that have been dropped
 }
 
-// A denial is when a write was last called unseen, and the latest date and count of the attempts that were asked about.
+// A denial joins those of one write, and says when the last was made and what its client was told.
 type denial struct {
-	at            time.Duration
-	throttled     wire.Attempt
-	wire.Throttle // its Try joins all that were throttled with that date
-}
-
-// ties reports whether the write was signed in the same second as the throttled attempt, and may have been made before it.
-func (d denial) ties(write *wire.Request) bool {
-	attempt, try := wire.AttemptOf(write), wire.SDKTry(write.SdkTry)
-	if try != 0 && d.Try != 0 {
-		return attempt.Signed() == d.throttled.Signed() && !try.Follows(d.Try)
-	}
-	return attempt.TiesWith(d.throttled)
+	wire.Denial
+	at      time.Duration
+	grounds wire.Refusal
+	least   uint32
 }
 
 // A horizon bounds some denials: none was made later, or of an attempt with a later date.
@@ -64,19 +56,20 @@ func (c *call) born() time.Duration { return c.arrived - c.req.Age() }
 // fingerprint takes a wire.WriteName. A collision could only refuse a write that had been held up.
 func fingerprint(table uint64, name [16]byte) uint64 { return table ^ wire.Fingerprint(name) }
 
-func (u *unseenIDs) note(table uint64, name [16]byte, d denial) {
-	key := fingerprint(table, name)
-	before := u.find(key)
+func (u *unseenIDs) note(now time.Duration, table uint64, name [16]byte, t wire.Throttle) {
+	key, d := fingerprint(table, name), denial{wire.DenialOf(t.Attempt, t.Try), now, t.Grounds, t.Least}
+	if before, found := u.find(key); found {
+		d.Denial = d.Join(before.Denial)
+	}
 	if u.newer == nil || len(u.newer) == unseenPerGeneration {
-		*u = unseenIDs{newer: map[uint64]denial{}, older: u.newer, noted: u.noted, turned: u.noted, forgotten: u.turned}
+		u.turn()
 	}
-	if before.throttled.Signed() > d.throttled.Signed() {
-		d.Try = before.Try
-	} else if before.throttled.Signed() == d.throttled.Signed() {
-		d.Try = d.Try.Join(before.Try)
-	}
-	d.throttled = wire.NewAttempt(max(d.throttled.Signed(), before.throttled.Signed()), max(d.throttled.Count(), before.throttled.Count()))
-	u.newer[key], u.noted = d, horizon{d.at, max(u.noted.signed, d.throttled.Signed())}
+	u.newer[key], u.noted = d, horizon{now, max(u.noted.signed, d.Signed())}
+}
+
+// turn forgets the older generation.
+func (u *unseenIDs) turn() {
+	*u = unseenIDs{newer: map[uint64]denial{}, older: u.newer, noted: u.noted, turned: u.noted, forgotten: u.turned}
 }
 
 // retract is for a write that turns out to have a result. Any attempt may be given that.
@@ -85,12 +78,11 @@ func (u *unseenIDs) retract(table uint64, name [16]byte) {
 	delete(u.older, fingerprint(table, name))
 }
 
-// find returns the zero denial, which stops nothing, if there is none.
-func (u *unseenIDs) find(key uint64) denial {
-	if d, ok := u.newer[key]; ok {
-		return d
+func (u *unseenIDs) find(key uint64) (d denial, found bool) {
+	if d, found = u.newer[key]; !found {
+		d, found = u.older[key]
 	}
-	return u.older[key]
+	return d, found
 }
 
 // A standing says whether an attempt may still be logged.
@@ -106,14 +98,17 @@ const (
 // judge takes a write as it arrives. From then on inquiries find it, so its standing lasts while this shard leads its hash (redirectStrays).
 func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 	wantedAt := time.Duration(cmp.Or(c.req.WantedNs, math.MaxInt64)) // an older router doesn't say
-	var last denial
+	last, place := denial{}, wire.Later
 	if u.noted.at >= wantedAt || u.noted.mayStop(c) || u.noted.at != 0 && wire.AttemptOf(c.req).CountDecides() { // otherwise it is spared the search
-		last = u.find(fingerprint(c.req.Table, c.writeName()))
+		var found bool
+		if last, found = u.find(fingerprint(c.req.Table, c.writeName())); found {
+			place = last.Place(c.req, last.at > c.born())
+		}
 	}
 	switch {
-	case last.at != 0 && wire.AttemptOf(c.req).GivesWayTo(last.throttled, last.at > c.born()):
+	case place == wire.Earlier:
 		return superseded
-	case last.at != 0 && last.ties(c.req):
+	case place == wire.Tied:
 		return tied
 	case wantedAt <= max(last.at, u.forgotten.at, soleSince):
 		return unconfirmed
@@ -123,16 +118,16 @@ func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 
 // refuseTied answers a write that is most likely an honest retry, only too prompt. It is told what the last one was, and to wait for the next date.
 func (s *server) refuseTied(c *call) {
-	last := s.unseen.find(fingerprint(c.req.Table, c.writeName()))
+	last, _ := s.unseen.find(fingerprint(c.req.Table, c.writeName()))
 	if c.told {
 		s.release(c, 0)
 		return
 	}
-	if !last.Grounds.OverALimit() {
-		last.Grounds = wire.Refusal_BUSY
+	if !last.grounds.OverALimit() {
+		last.grounds = wire.Refusal_BUSY
 	}
-	reply := s.stats.refusal(last.Grounds, time.Second)
-	reply.Least = last.Least
+	reply := s.stats.refusal(last.grounds, time.Second)
+	reply.Least = last.least
 	s.reply(c, reply, 0)
 }
 

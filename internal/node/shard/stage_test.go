@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const testTable = 7
@@ -24,6 +25,7 @@ const testTable = 7
 // and syncs take no time, and nodes learn of a fault when the story says so.
 // (Chance is the business of the simulation in lab/sim.)
 type stage struct {
+	gate   *level.Gate
 	t      *testing.T
 	now    time.Duration
 	actors map[string]*actor
@@ -60,9 +62,12 @@ type actor struct {
 }
 
 // newStage starts the nodes, and a table of one partition on the first three. The first one leads.
-func newStage(t *testing.T, names ...string) *stage {
+func newStage(t *testing.T, names ...string) *stage { return newStageAt(t, nil, names...) }
+
+// newStageAt is newStage for a cluster at the gate's level.
+func newStageAt(t *testing.T, gate *level.Gate, names ...string) *stage {
 	st := &stage{
-		t: t, now: time.Second, names: names, actors: map[string]*actor{}, rand: rand.New(rand.NewPCG(1, 2)),
+		t: t, gate: gate, now: time.Second, names: names, actors: map[string]*actor{}, rand: rand.New(rand.NewPCG(1, 2)),
 		cut: map[[2]string]bool{}, epochs: map[[2]string]uint64{},
 	}
 	for _, name := range names {
@@ -108,7 +113,7 @@ func (st *stage) boot(firstBoot uint64, name string, disk *memory.Engine, self *
 	a := &actor{st: st, self: self, firstBoot: firstBoot, disk: disk}
 	st.actors[name] = a
 	a.shard = Open(st.now, Config{
-		Self: self, FirstBoot: firstBoot, Count: 1, ItemCache: 1 << 20, Engine: disk, Env: a, Hints: new(heat.Bulletin), Rand: st.rand, Log: slog.New(slog.DiscardHandler),
+		Self: self, Level: st.gate, FirstBoot: firstBoot, Count: 1, ItemCache: 1 << 20, Engine: disk, Env: a, Hints: new(heat.Bulletin), Rand: st.rand, Log: slog.New(slog.DiscardHandler),
 	})
 	a.flush()
 	st.announce(name, st.names...)

@@ -93,7 +93,7 @@ func (c *call) checkDate(signedAt time.Time) error {
 	case !now.Checked:
 		return errDateUnknown
 	}
-	return signatureFailure(err)
+	return obstacle(kindInvalidSignature, sentence(err.Error())) // an earlier attempt may have been in time, and an early one's copy may be
 }
 
 var errNoSuchKey = obstacle(kindUnrecognizedClient, "The security token included in the request is invalid: there is no such access key, or it was revoked")

@@ -33,7 +33,7 @@ func isKeyMismatch(message string) bool {
 }
 
 func rejectsTheCall(message string) bool {
-	return message == wire.TooMuchRewritten || strings.Contains(message, "The AttributeValue for a key attribute cannot contain an empty ")
+	return message == wire.TooMuchRewritten || message == wire.DatedAhead || strings.Contains(message, "The AttributeValue for a key attribute cannot contain an empty ")
 }
 
 // whyCancelled returns the error of a transaction that was decided, and not committed.

@@ -359,8 +359,8 @@ func TestAnIDOfTheSDKForJavaHasNoDate(t *testing.T) {
 	id := uuidDated(time.Now().AddDate(0, 6, 0))
 	const agent, java = "User-Agent", "game/1.0, aws-sdk-java/2.25.0 Linux"
 	d := openDoor(t)
-	d.call("UpdateItem", payAnn, sdks, id).fails(400, "ValidationException", "UUIDv7")
-	d.call("UpdateItem", payAnn, own, id, agent, java).fails(400, "ValidationException", "UUIDv7")
+	d.call("UpdateItem", payAnn, sdks, uuidDated(time.Now().AddDate(0, 4, 0))).fails(400, "ValidationException", "UUIDv7")
+	d.call("UpdateItem", payAnn, own, uuidDated(time.Now().AddDate(0, 5, 0)), agent, java).fails(400, "ValidationException", "UUIDv7")
 
 	d.call("UpdateItem", payAnn, sdks, id, agent, java).is(`{'Attributes':{'gold':{'N':'1'}}}`)
 	// That header isn't signed, so it must not make this another write.

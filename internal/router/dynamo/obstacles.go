@@ -11,7 +11,7 @@ import (
 )
 
 // obstacle returns a rejection that another attempt of the same write may not meet: a table can be created, deleted or made again
-// with other keys, an access key can be revoked, and routers can have different flags.
+// with other keys, an access key can be revoked, a signature's date can come or pass, and routers can have different flags.
 //
 // It leaves no item whose leader could tell of earlier attempts, or stop those that are still on their way. Any other place
 // for such a record could be lost in a failover or flooded for free, so there is none. See journal/bugs/d96-rejected-after-an-effect.md.

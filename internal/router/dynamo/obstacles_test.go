@@ -36,6 +36,14 @@ func TestAnObstacleIsNoProofThatAWriteHadNoEffect(t *testing.T) {
 		"a missing table": {"cups", "ResourceNotFoundException", func(d *door) *door { return d }},
 		"a misfit":        {"bags", "ValidationException", func(d *door) *door { return d }},
 		"a denied key":    {"players", "AccessDeniedException", func(d *door) *door { return d.as(&wire.AccessKey{Tables: []string{"bags"}, Write: true}) }},
+		"a date that has passed": {"players", "InvalidSignatureException", func(d *door) *door {
+			d.skew = -time.Hour
+			return d
+		}},
+		"a date that has yet to come": {"players", "InvalidSignatureException", func(d *door) *door {
+			d.skew = time.Hour
+			return d
+		}},
 		"a revoked key": {"players", "UnrecognizedClientException", func(d *door) *door {
 			d.signer = sigv4.NewSigner("revoked", "a secret")
 			return d

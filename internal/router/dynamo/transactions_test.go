@@ -186,6 +186,7 @@ func TestWhatTheClusterSaysOfATransactionIsPassedOn(t *testing.T) {
 		{&wire.Reply{Status: wire.Reply_NO_TABLE}, 400, "ResourceNotFoundException", ""},
 		{decided(&wire.TransactionResult{Status: wire.TransactionResult_MISMATCH}), 400, "IdempotentParameterMismatchException", ""},
 		{blaming(wire.TransactionResult_TOO_LATE, invalid), 400, "ValidationException", "why"},
+		{blaming(cancelled, &wire.WriteResult{Status: wire.WriteResult_INVALID, Message: wire.DatedAhead}), 400, "ValidationException", "5 minutes ahead"},
 		{blaming(cancelled, nil), 400, "TransactionCanceledException", "[None, TransactionConflict]"},
 		{blaming(cancelled, invalid), 400, "TransactionCanceledException", `{"Code":"ValidationError","Message":"why"}`},
 		{blaming(cancelled, &wire.WriteResult{Status: wire.WriteResult_COLLECTION_FULL}), 400, "TransactionCanceledException", "ItemCollectionSizeLimitExceeded"},
@@ -215,7 +216,8 @@ func TestAttemptsUnderATokenAreOrderedByCountAndByDate(t *testing.T) {
 		sent[0].SignedMs, sent[1].SignedMs, sent[2].SignedMs = 9000, 9000, 12_000 // the last is of the application's next call
 		for i, a := range sent {
 			for j, b := range sent {
-				if wire.AttemptOf(a).GivesWayTo(wire.AttemptOf(b), false) != (i < j) || !wire.AttemptOf(a).GivesWayTo(wire.AttemptOf(b), true) {
+				denial := wire.DenialOf(wire.AttemptOf(b), wire.SDKTry(b.SdkTry))
+				if place := denial.Place(a, false); (place == wire.Earlier) != (i < j) || (place == wire.Later) != (i > j) || denial.Place(a, true) != wire.Earlier {
 					t.Errorf("attempts %d and %d are taken in the wrong order", i, j)
 				}
 			}

@@ -55,23 +55,23 @@ type holdKey struct {
 	within keyspace.Range // of the partition, as believed at the start
 }
 
-// search returns the hold of a call's partition, and keeps it going for as long as the call may need it.
-func (r *Router) search(c *call) *hold {
-	to := c.table.routes.at(c.req.Hash)
-	key := holdKey{c.table, to.route.Desc.Range()}
+// search returns the hold of a hash's partition, and keeps it going until the given time at least.
+func (r *Router) search(t *Table, hash uint64, until time.Duration) *hold {
+	to := t.routes.at(hash)
+	key := holdKey{t, to.route.Desc.Range()}
 	h := r.holds[key]
 	if h == nil {
-		h = &hold{holdKey: key, hash: c.req.Hash, began: r.now, former: to.leader, held: queue.Queue[*call]{MaxLen: maxHeld}}
+		h = &hold{holdKey: key, hash: hash, began: r.now, former: to.leader, held: queue.Queue[*call]{MaxLen: maxHeld}}
 		r.holds[key] = h
 		r.askRound(h)
 	}
-	h.until = max(h.until, c.deadline)
+	h.until = max(h.until, until)
 	return h
 }
 
 // hold makes a call wait for a leader.
 func (r *Router) hold(c *call) {
-	h := r.search(c)
+	h := r.search(c.table, c.req.Hash, c.deadline)
 	flow := queue.Flow{ID: c.req.Hash}
 	if h.held.Queued(flow) >= heat.Flood { // the key is hot, even if no leader ever said so
 		c.req.Heat = max(c.req.Heat, 1)

@@ -544,7 +544,7 @@ func (r *Router) review(n *node, s *Stream) {
 			return true
 		}
 		if suspected {
-			r.search(c)
+			r.search(c.table, c.req.Hash, c.deadline)
 		} else if r.now >= n.probedOverdue+probeOverdueGap+n.link.Allowance(liveness.PacedHops) || n.probedOverdue == 0 {
 			// If the partition has no other traffic, its nodes watch each other only loosely, and would
 			// take seconds to notice a pause or a cut. A probe ends that.

@@ -14,7 +14,8 @@ import (
 // once it has proposed it, if the twin is next in line: no other claim can then come first, even if a split voids the entry. The client waits for the twin.
 //
 // The claim only catches a client's mistake. So it is left out where it would make a hot key's load, or another partition's fault,
-// cost others. See journal/bugs/k21-token-on-other-items-runs-again.md.
+// cost others: it waits for its leader like any request, but not for one that has been sought for all of its patience.
+// See journal/bugs/k21-token-on-other-items-runs-again.md.
 type claim struct {
 	awaited int    // tables that have yet to answer
 	taken   bool   // by another transaction
@@ -32,7 +33,7 @@ func (c *claim) begin(t *transaction) {
 	}
 	for parts := t.parts; len(parts) > 0; parts = parts[inFirstTable(parts):] {
 		probe := wire.TokenClaim(given, t.digest)
-		if leader := parts[0].table.routes.at(probe.Hash).leader; leader == nil || leader.silent(t.r.now, false) {
+		if t.soughtInVain(parts[0].table, probe.Hash) {
 			continue
 		}
 		c.awaited++
@@ -49,6 +50,14 @@ func (c *claim) begin(t *transaction) {
 		c.endTwin()
 		c.end()
 	})
+}
+
+// soughtInVain reports whether a hash's leader has been looked for as long as a claim would wait. If it isn't known, the search begins or goes on.
+func (t *transaction) soughtInVain(table *Table, hash uint64) bool {
+	if leader := table.routes.at(hash).leader; leader != nil && !leader.silent(t.r.now, false) {
+		return false
+	}
+	return t.r.now-t.r.search(table, hash, t.deadline).began >= wire.ClaimPatience
 }
 
 func inOnePartition(parts []*part) bool {

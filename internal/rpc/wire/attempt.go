@@ -37,26 +37,12 @@ func (a Attempt) HasToken() bool { return a&CountMayRestart != 0 }
 // CountDecides reports whether the ID is an SDK's own. That takes a new one for each call, so the count orders the attempts whatever their dates.
 func (a Attempt) CountDecides() bool { return a.Count() != 0 && !a.HasToken() }
 
-// EarliestRetry is the earliest date of any attempt that this one Precedes or TiesWith, unless its CountDecides.
+// EarliestRetry is the earliest date of any throttled attempt that can stop this one, unless its CountDecides. See Denial.
 func (a Attempt) EarliestRetry() int64 {
 	if a.Count() == 0 {
 		return max(a.Signed(), 1)
 	}
 	return max(a.Signed()-SDKClockSteps, 0)
-}
-
-// Precedes reports whether a shows that it was made before b. Under a token, a lower count with a much later date doesn't: its client has begun again.
-func (a Attempt) Precedes(b Attempt) bool {
-	return a.countedBefore(b) || (a.Count() == 0 || a.HasToken()) && a.Signed() < b.Signed()
-}
-
-func (a Attempt) countedBefore(b Attempt) bool {
-	return a.Count() != 0 && a.Count() < b.Count() && (a.CountDecides() || b.Signed() >= a.EarliestRetry())
-}
-
-// TiesWith reports whether a was signed in the same second as b, and has no count that shows it to be the later one.
-func (a Attempt) TiesWith(b Attempt) bool {
-	return a.Signed() != 0 && a.Signed() == b.Signed() && a.Count() <= b.Count()
 }
 
 // An SDKTry names one call of an SDK's, and counts its attempts. Under an application's own ID, which many calls may share,
@@ -80,12 +66,6 @@ func (t SDKTry) Join(other SDKTry) SDKTry {
 		return math.MaxUint32
 	}
 	return max(t, other)
-}
-
-// GivesWayTo reports whether a must have no effect once the other has been throttled.
-// CameFirst says that a may have reached its router before that. Only a higher count of the same call outweighs that, since dates can go back.
-func (a Attempt) GivesWayTo(throttled Attempt, cameFirst bool) bool {
-	return a.Precedes(throttled) || cameFirst && (a.HasToken() || !throttled.countedBefore(a))
 }
 
 // Age is how long before its arrival at a node a write reached its router's machine.

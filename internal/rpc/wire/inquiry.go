@@ -39,21 +39,21 @@ func Inquired(body []byte) iter.Seq2[uint64, [16]byte] {
 	}
 }
 
-// InquiredAttempt returns that of an INQUIRY's ith write. An older router doesn't say.
-func (r *Request) InquiredAttempt(i int) Attempt {
-	return Attempt(atOrZero(r.Attempts, i))
-}
-
-// A Throttle says which try of a write is to be throttled, and what it is told. An older router leaves it zero.
+// A Throttle says which attempt of a write is to be throttled, and what it is told.
 type Throttle struct {
-	Try     SDKTry
+	Attempt Attempt
+	Try     SDKTry // zero under an SDK's ID, where it would only repeat the count
 	Grounds Refusal
 	Least   uint32 // see Reply
 }
 
-// InquiredThrottle returns that of an INQUIRY's write.
+// InquiredThrottle returns that of an INQUIRY's ith write.
 func (r *Request) InquiredThrottle(i int) Throttle {
-	return Throttle{SDKTry(atOrZero(r.SdkTries, i)), atOrZero(r.Grounds, i), atOrZero(r.Leasts, i)}
+	t := Throttle{Attempt: Attempt(atOrZero(r.Attempts, i)), Grounds: atOrZero(r.Grounds, i), Least: atOrZero(r.Leasts, i)}
+	if !t.Attempt.CountDecides() {
+		t.Try = SDKTry(atOrZero(r.SdkTries, i))
+	}
+	return t
 }
 
 func atOrZero[T any](list []T, i int) (element T) {

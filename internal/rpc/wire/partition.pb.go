@@ -3312,7 +3312,8 @@ type DenialsCommand_Block struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	SignedS       int64                  `protobuf:"varint,2,opt,name=signed_s,json=signedS,proto3" json:"signed_s,omitempty"`
-	Writes        []byte                 `protobuf:"bytes,3,opt,name=writes,proto3" json:"writes,omitempty"` // for each, its Fingerprint, and a byte for its SDK's count
+	Writes        []byte                 `protobuf:"bytes,3,opt,name=writes,proto3" json:"writes,omitempty"`                        // for each, its Fingerprint, and a byte for its SDK's count
+	HasTries      bool                   `protobuf:"varint,900,opt,name=has_tries,json=hasTries,proto3" json:"has_tries,omitempty"` // each is followed by 4 bytes for its SDKTry
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3366,6 +3367,13 @@ func (x *DenialsCommand_Block) GetWrites() []byte {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *DenialsCommand_Block) GetHasTries() bool {
+	if x != nil {
+		return x.HasTries
+	}
+	return false
 }
 
 type Denials_Volume struct {
@@ -3631,15 +3639,16 @@ const file_partition_proto_rawDesc = "" +
 	"\x0enewest_uuid_ms\x18\x02 \x01(\x04R\fnewestUuidMs\x12.\n" +
 	"\x06signed\x18\x03 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x04 \x01(\rR\rsignedAheadMs\x12&\n" +
-	"\x0flatest_other_ms\x18\x05 \x01(\x03R\rlatestOtherMs\"\xbd\x01\n" +
+	"\x0flatest_other_ms\x18\x05 \x01(\x03R\rlatestOtherMs\"\xdb\x01\n" +
 	"\x0eDenialsCommand\x129\n" +
 	"\x06blocks\x18\x01 \x03(\v2!.heatsink.v1.DenialsCommand.BlockR\x06blocks\x12 \n" +
 	"\vfile_counts\x18\xbe\x06 \x01(\bR\n" +
-	"fileCounts\x1aN\n" +
+	"fileCounts\x1al\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x19\n" +
 	"\bsigned_s\x18\x02 \x01(\x03R\asignedS\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\fR\x06writes\"\xd8\x01\n" +
+	"\x06writes\x18\x03 \x01(\fR\x06writes\x12\x1c\n" +
+	"\thas_tries\x18\x84\a \x01(\bR\bhasTries\"\xd8\x01\n" +
 	"\aDenials\x125\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1b.heatsink.v1.Denials.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12&\n" +

@@ -489,6 +489,7 @@ func (m *DenialsCommand_Block) CloneVT() *DenialsCommand_Block {
 	r := new(DenialsCommand_Block)
 	r.Hash = m.Hash
 	r.SignedS = m.SignedS
+	r.HasTries = m.HasTries
 	if rhs := m.Writes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2024,6 +2025,9 @@ func (this *DenialsCommand_Block) EqualVT(that *DenialsCommand_Block) bool {
 		return false
 	}
 	if string(this.Writes) != string(that.Writes) {
+		return false
+	}
+	if this.HasTries != that.HasTries {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4721,6 +4725,18 @@ func (m *DenialsCommand_Block) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasTries {
+		i--
+		if m.HasTries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Writes) > 0 {
 		i -= len(m.Writes)
 		copy(dAtA[i:], m.Writes)
@@ -7088,6 +7104,9 @@ func (m *DenialsCommand_Block) SizeVT() (n int) {
 	l = len(m.Writes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasTries {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11280,6 +11299,26 @@ func (m *DenialsCommand_Block) UnmarshalVT(dAtA []byte) error {
 				m.Writes = []byte{}
 			}
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18949,6 +18988,26 @@ func (m *DenialsCommand_Block) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Writes = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,6 +13,9 @@ const TokenReused = "The client request token or request ID was already used for
 // TooMuchRewritten is the message of an item that is INVALID because its step's new rows pass MaxStepBytes.
 const TooMuchRewritten = "Transaction size has exceeded the maximum allowed size"
 
+// DatedAhead is the message of an item that is INVALID for its request ID's date.
+const DatedAhead = "The request ID is a UUIDv7 dated more than 5 minutes ahead. This attempt had no effect"
+
 // Is reports whether the step has the role. It accepts nil, as do the next two.
 func (s *Step) Is(role Step_Role) bool { return s != nil && s.Role == role }
 

@@ -62,6 +62,7 @@ const (
 	// Access keys.
 
 	// Denials and reads.
+	WholeDenials Level = 6 // a logged denial names its SDK's call, and a merge doesn't hasten its end
 
 	// Admission.
 
@@ -152,6 +153,7 @@ var introduced = map[Level][]string{
 		// Access keys.
 
 		// Denials and reads.
+		"DenialsCommand.Block.has_tries",
 
 		// Admission.
 
