@@ -129,7 +129,7 @@ func newController(cfg Config) *Controller {
 	s.Maps = Maps{tables: s.tables, routes: s.Routes}
 	s.leftovers = &leftovers{dropOrder: s.tables.dropOrder, nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{
-		keys: s.Keys, tables: s.tables, tallies: &tallies{byKey: map[string]*tally{}, tables: s.tables},
+		keys: s.Keys, tables: s.tables, tallies: &tallies{byPatterns: map[string]*tally{}, tables: s.tables},
 		leftovers: s.leftovers, placement: s.placement, reserving: map[*table]struct{}{},
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}

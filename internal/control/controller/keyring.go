@@ -34,10 +34,7 @@ type Keyring struct {
 // Create adds a key that has its ID, secret and creation time.
 func (k *Keyring) Create(call uint64, key *wire.AccessKey) (*wire.AccessKey, error) {
 	if id, repeated := k.call(call); repeated {
-		if i := k.index(id); i >= 0 {
-			return k.record.Keys[i], nil
-		}
-		return nil, status.Error(codes.NotFound, "the key was created, and has already been revoked")
+		return k.madeBy(call, id)
 	}
 	switch {
 	case k.index(key.Id) >= 0:
@@ -83,10 +80,13 @@ func (k *Keyring) Revoke(call uint64, id string) error {
 
 // Admit rejects a call whose key has been revoked. Its router has checked that too, but may not have heard yet.
 func (k *Keyring) Admit(origin *wire.Origin) error {
-	if origin.Caller != "" && k.index(origin.Caller) < 0 {
-		return cmp.Or(k.escrow.CheckCaughtUp(), status.Errorf(codes.Unauthenticated, "the access key %s has been revoked", origin.Caller))
+	if origin.Caller == "" {
+		return nil
 	}
-	return nil
+	if i := k.index(origin.Caller); i >= 0 && (origin.CallerFingerprint == 0 || origin.CallerFingerprint == k.record.Keys[i].Fingerprint()) {
+		return nil
+	}
+	return cmp.Or(k.escrow.CheckCaughtUp(), status.Errorf(codes.Unauthenticated, "the access key %s has been revoked", origin.Caller))
 }
 
 // List returns the keys without their secrets.
@@ -128,12 +128,20 @@ func (k *Keyring) publish() {
 
 // Made answers a repeat of the call that made a key. Only the router that asked is told the secret, since anybody may have sent a copy.
 func (k *Keyring) Made(call uint64, first *wire.Decision) (*wire.AccessKey, error) {
-	switch i := k.index(first.Made); {
-	case i < 0:
-		return nil, status.Error(codes.NotFound, "the key was created, and has already been revoked")
-	case call != first.Call:
+	key, err := k.madeBy(first.Call, first.Made)
+	if err == nil && call != first.Call {
 		return nil, status.Errorf(codes.AlreadyExists, "this request has already created the key %s, and its secret is told only once. If that answer was lost, revoke the key and create another", first.Made)
-	default:
+	}
+	return key, err
+}
+
+// madeBy returns the key that a call made, and never a later one of its ID.
+func (k *Keyring) madeBy(call uint64, id string) (*wire.AccessKey, error) {
+	calls := k.record.Calls
+	made := slices.IndexFunc(calls, func(c *wire.KeyCall) bool { return c.Call == call })
+	replaced := made >= 0 && slices.ContainsFunc(calls[made+1:], func(c *wire.KeyCall) bool { return c.Key == id })
+	if i := k.index(id); i >= 0 && !replaced {
 		return k.record.Keys[i], nil
 	}
+	return nil, status.Error(codes.NotFound, "the key was created, and has already been revoked")
 }

@@ -27,3 +27,51 @@ func TestKeyringKnowsASecondTry(t *testing.T) {
 		t.Errorf("%v after %d changes", keys, k.record.Changed)
 	}
 }
+
+// replace gives the key's ID to another secret.
+func replace(t *testing.T, w *world, key *wire.AccessKey) {
+	t.Helper()
+	if _, err := w.Keys.Create(w.call(), &wire.AccessKey{Id: "root-" + key.Secret, Tables: []string{"*"}, Admin: true}); err != nil {
+		t.Fatal(err)
+	}
+	wantCode(t, "revoking", w.Keys.Revoke(w.call(), key.Id), codes.OK)
+	_, err := w.Keys.Create(w.call(), key)
+	wantCode(t, "making it again", err, codes.OK)
+}
+
+func TestARevokedSecretIsNotTakenForTheNextKeyOfItsID(t *testing.T) {
+	w := newWorld(t, 3)
+	leaked := &wire.AccessKey{Id: "ops", Secret: "leaked", Tables: []string{"*"}, Admin: true}
+	next := &wire.AccessKey{Id: "ops", Secret: "next", Tables: []string{"logs"}, Read: true}
+	first := w.call()
+	_, err := w.Keys.Create(first, leaked)
+	wantCode(t, "creating", err, codes.OK)
+	replace(t, w, next)
+
+	wantCode(t, "the old secret", w.Keys.Admit(&wire.Origin{Caller: "ops", CallerFingerprint: leaked.Fingerprint()}), codes.Unauthenticated)
+	wantCode(t, "the new one", w.Keys.Admit(&wire.Origin{Caller: "ops", CallerFingerprint: next.Fingerprint()}), codes.OK)
+	_, err = w.Keys.Create(first, leaked)
+	wantCode(t, "a late try at making the old key", err, codes.NotFound)
+	_, err = w.Keys.Made(first, &wire.Decision{Call: first, Made: "ops"})
+	wantCode(t, "a late repeat of that call", err, codes.NotFound)
+}
+
+func TestAKeyThatIsMadeAgainIsLimitedOnItsOwnTables(t *testing.T) {
+	w := newTenant(t, &wire.Usage{Tables: 2})
+	w.allowed(w.createTable("t.a", 1))
+	replace(t, w.world, &wire.AccessKey{Id: "tenant", Secret: "next", Tables: []string{"u.*"}, Admin: true, Limits: &wire.Usage{Tables: 2}})
+	w.allowed(w.createTable("u.a", 1))
+	w.allowed(w.createTable("u.b", 1))
+	w.refused("2 tables", w.createTable("u.c", 1))
+}
+
+func TestALateDepositReplacesNoKeyByAnotherOfItsID(t *testing.T) {
+	w := newWorld(t, 3)
+	old := &wire.AccessKey{Id: "ops", Secret: "old", Tables: []string{"*"}, Admin: true}
+	next := &wire.AccessKey{Id: "ops", Secret: "next", Tables: []string{"*"}, Admin: true}
+	_, err := w.Keys.Create(w.call(), old)
+	wantCode(t, "creating", err, codes.OK)
+	replace(t, w, next)
+	escrowContents{keys: w.Keys, firstKey: w.Revocations.firstKey}.takeKeys(&wire.KeysDeposit{Keys: []*wire.AccessKey{old}}, true)
+	wantCode(t, "the current key", w.Keys.Admit(&wire.Origin{Caller: "ops", CallerFingerprint: next.Fingerprint()}), codes.OK)
+}

@@ -216,7 +216,12 @@ func (c escrowContents) takeKeys(d *wire.KeysDeposit, late bool) {
 	record := c.keys.record
 	for _, key := range record.Keys {
 		replacesFirst := key.Fingerprint() == c.firstKey.Fingerprint() && key.Fingerprint() != d.FirstKey // by heatsink secrets new-key
-		if (late || replacesFirst) && !slices.ContainsFunc(d.Keys, func(theirs *wire.AccessKey) bool { return theirs.Id == key.Id }) {
+		if !late && !replacesFirst {
+			continue
+		}
+		if i := slices.IndexFunc(d.Keys, func(theirs *wire.AccessKey) bool { return theirs.Id == key.Id }); i >= 0 {
+			d.Keys[i] = key // theirs may have another secret, which nobody has been told of, or which is revoked
+		} else {
 			d.Keys = append(d.Keys, key)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // maxReplicasOnANode take about 1 GiB while they are idle, which is half of what a node may use beside its cache.
 const maxReplicasOnANode = 50_000
 
-// everyTable stands for the whole cluster in the sums of usage. No real key has an empty ID.
+// everyTable stands for the whole cluster in the sums of usage.
 var everyTable = &wire.AccessKey{Tables: []string{"*"}}
 
 // calledFor returns the partitions that a table's budgets and tags come to.

@@ -13,14 +13,16 @@ import (
 // Nothing here is recorded, and nobody adjusts a sum by hand: whoever changes a table only says so (tableSet.touch),
 // and its share is worked out again from the table. A key's tables are walked once in a term, when it first needs its sum.
 type tallies struct {
-	byKey  map[string]*tally
-	tables *tableSet
+	byPatterns map[string]*tally // by patternsOf: a sum depends on nothing else, and an ID can come again with others
+	tables     *tableSet
 }
 
 type tally struct {
-	key *wire.AccessKey // its patterns never change
+	key *wire.AccessKey // any that has those patterns
 	sum share
 }
+
+func patternsOf(key *wire.AccessKey) string { return strings.Join(key.Tables, " ") }
 
 // A share is a wire.Usage that can be compared and copied.
 type share struct{ tables, partitions, budget uint64 }
@@ -34,10 +36,11 @@ func (s *share) replace(old, with share) {
 // usage returns the sum of the key's tables, as they are now.
 func (ts *tallies) usage(key *wire.AccessKey) *wire.Usage {
 	ts.update()
-	if ts.byKey[key.Id] == nil {
-		ts.byKey[key.Id] = &tally{key, ts.walk(key)}
+	patterns := patternsOf(key)
+	if ts.byPatterns[patterns] == nil {
+		ts.byPatterns[patterns] = &tally{key, ts.walk(key)}
 	}
-	sum := ts.byKey[key.Id].sum
+	sum := ts.byPatterns[patterns].sum
 	return &wire.Usage{Tables: sum.tables, Partitions: sum.partitions, Budget: sum.budget}
 }
 
@@ -48,7 +51,7 @@ func (ts *tallies) update() {
 		if t.tallied = ts.shareOf(t); t.tallied == old {
 			continue
 		}
-		for _, tally := range ts.byKey {
+		for _, tally := range ts.byPatterns {
 			if tally.key.Covers(t.Table.Name) {
 				tally.sum.replace(old, t.tallied)
 			}
@@ -86,12 +89,12 @@ func (ts *tallies) walk(key *wire.AccessKey) (sum share) {
 
 // review forgets revoked keys, and keeps short what the next call has to take in.
 func (ts *tallies) review(keys []*wire.AccessKey) {
-	kept := make(map[string]*tally, len(ts.byKey))
+	kept := make(map[string]*tally, len(ts.byPatterns))
 	for _, key := range append(slices.Clip(keys), everyTable) {
-		if tally := ts.byKey[key.Id]; tally != nil {
-			kept[key.Id] = tally
+		if tally := ts.byPatterns[patternsOf(key)]; tally != nil {
+			kept[patternsOf(key)] = tally
 		}
 	}
-	ts.byKey = kept
+	ts.byPatterns = kept
 	ts.update()
 }

@@ -22,7 +22,7 @@ func (w *world) checkTallies() {
 			w.t.Fatalf("%s is tallied as %v, and takes %v", t.Table.Name, t.tallied, want)
 		}
 	}
-	for id, tally := range tallies.byKey {
+	for patterns, tally := range tallies.byPatterns {
 		var want share
 		for name, t := range w.tables.byName {
 			if tally.key.Covers(name) {
@@ -30,7 +30,7 @@ func (w *world) checkTallies() {
 			}
 		}
 		if tally.sum != want {
-			w.t.Fatalf("the key %s is tallied as %v, and has %v", id, tally.sum, want)
+			w.t.Fatalf("%s is tallied as %v, and has %v", patterns, tally.sum, want)
 		}
 	}
 }

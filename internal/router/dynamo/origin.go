@@ -104,7 +104,7 @@ func isRandomID(c *call, id []byte) bool {
 func originOf(c *call, target string) (*wire.Origin, error) {
 	id, signed, err := clientsID(c)
 	contents := digest([]byte(c.caller.Id), []byte(target), c.body)
-	origin := &wire.Origin{By: c.caller.Id, Caller: c.caller.Id, SignedMs: c.signedMs, Private: c.server.private}
+	origin := &wire.Origin{By: c.caller.Id, Caller: c.caller.Id, CallerFingerprint: c.caller.Fingerprint(), SignedMs: c.signedMs, Private: c.server.private}
 	if id != nil {
 		origin.Id, origin.SharedId = digest(contents, id), digest([]byte("any key"), []byte(target), c.body, id)
 	}

@@ -150,7 +150,8 @@ var introduced = map[Level][]string{
 	6: {
 		// Identity.
 
-		// Access keys.
+		// Access keys. A caller's fingerprint needs no gate: it isn't stored, and release 0.5 does without.
+		"Origin.caller_fingerprint",
 
 		// Denials and reads.
 		"DenialsCommand.Block.has_tries",
