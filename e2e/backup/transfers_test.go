@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/md5"
+	"encoding/base64"
 	"encoding/json"
 	"io"
 	"maps"
@@ -186,6 +188,7 @@ func TestAnExportHoldsItsTimeAndStaysInItsPlace(t *testing.T) {
 		s.fails("ValidationException")(s.startExport(export{S3Prefix: &prefix}))
 		s.fails("ValidationException")(s.db.ImportTable(s.ctx, importInto("copy", "exports", prefix, "CSV", "")))
 	}
+	s.fails("ValidationException")(s.startExport(export{S3Prefix: new("nightly/AWSDynamoDB/another/data")})) // S32
 	s.fails("ValidationException")(s.startExport(export{S3Bucket: new("unlisted")}))
 	s.fails("ValidationException")(s.startExport(export{ExportType: "INCREMENTAL_EXPORT"}))
 	s.fails("InvalidExportTimeException")(s.startExport(export{ExportTime: new(from.Add(-time.Hour))}))
@@ -197,6 +200,16 @@ func TestAnExportHoldsItsTimeAndStaysInItsPlace(t *testing.T) {
 		t.Errorf("the export is %+v, and its token gave %+v", full, again)
 	}
 	s.fails("ExportConflictException")(s.startExport(export{ExportTime: &to, ClientToken: new("once")}))
+
+	for _, name := range []string{"manifest-summary", "manifest-files"} { // D1038
+		name = filepath.Join(dir, filepath.Dir(*full.ExportManifest), name)
+		text, err := os.ReadFile(name + ".json")
+		check(t, err)
+		sum := md5.Sum(text)
+		if stored, err := os.ReadFile(name + ".md5"); string(stored) != base64.StdEncoding.EncodeToString(sum[:]) {
+			t.Errorf("%s.md5 holds %q: %v", name, stored, err)
+		}
+	}
 
 	increment := s.exported(s.startExport(export{
 		ExportType: "INCREMENTAL_EXPORT", IncrementalExportSpecification: &types.IncrementalExportSpecification{ExportFromTime: &from, ExportToTime: &to},

@@ -30,8 +30,8 @@ const (
 	sortedBytes = 64 << 20
 	// fetchBytes of a file are fetched at a time.
 	fetchBytes = 8 << 20
-	// lineBits of a change's timestamp are its line, and those above are its file. So a key's last line wins.
-	lineBits = 40
+	// positionBits of a change's timestamp count its file's items, and those above are the file. So a key's last item wins.
+	positionBits = 40
 )
 
 // SortFile reads one file of an import. It leaves out the items that PutItem would reject, and fails with DATA_LOSS if the file can't be read to its end.
@@ -48,12 +48,14 @@ func (a *Agent) SortFile(ctx context.Context, req *wire.SortRequest) (*wire.Tran
 	if err := cmp.Or(err, notes.CheckBegun(ctx, req.Transfer.Id)); err != nil {
 		return nil, err
 	}
-	file := &fileReader{ctx: ctx, from: place, file: req.File, sum: md5.New()}
+	file := &fileReader{ctx: ctx, from: place, name: req.File.Key, sum: md5.New()}
 	s := &sorter{
 		ctx: ctx, req: req, schema: wire.SchemaOf(req.Keys), indexes: wire.IndexesOf(req.Keys), pay: a.pay,
 		packer: shipped.In(notes).NewPackerIn(archive.NotesFolder(req.Transfer.Id)), part: new(wire.TransferPart),
 	}
-	if req.File.Size > 0 { // tools leave empty files as marks, which no decompressor takes
+	if err = file.fetch(); err == io.EOF { // tools leave empty files as marks, which no decompressor takes
+		err = nil
+	} else if err == nil {
 		err = s.read(file)
 	}
 	if err == nil && req.File.Md5 != nil && !bytes.Equal(file.sum.Sum(nil), req.File.Md5) {
@@ -70,34 +72,55 @@ func (a *Agent) SortFile(ctx context.Context, req *wire.SortRequest) (*wire.Tran
 	return s.part, s.packer.Flush(ctx)
 }
 
-// A fileReader reads an object of any size.
+// A fileReader reads one version of an object, of any size, to its end.
 type fileReader struct {
 	ctx     context.Context
-	from    bucket.Bucket
-	file    *wire.TransferPart_File
+	from    bucket.Source
+	name    string
 	sum     hash.Hash
+	version bucket.Version // of the first part
 	offset  int64
 	fetched []byte
 	err     error // the store's, which says nothing of the file
 }
 
+var errReplaced = errors.New("it was replaced or changed while it was being read")
+
 func (r *fileReader) Read(p []byte) (int, error) {
 	if len(r.fetched) == 0 {
-		size := min(fetchBytes, r.file.Size-r.offset)
-		if size == 0 {
-			return 0, io.EOF
+		if err := r.fetch(); err != nil {
+			return 0, err
 		}
-		if r.fetched, r.err = r.from.GetPart(r.ctx, r.file.Key, r.offset, size); r.err != nil {
-			return 0, r.err
-		} else if int64(len(r.fetched)) < size {
-			return 0, errors.New("it has changed since the import began")
-		}
-		r.offset += size
-		r.sum.Write(r.fetched)
 	}
 	n := copy(p, r.fetched)
 	r.fetched = r.fetched[n:]
 	return n, nil
+}
+
+func (r *fileReader) fetch() error {
+	if r.err != nil {
+		return r.err
+	} else if r.offset > 0 && r.offset == r.version.Size {
+		return io.EOF
+	}
+	var part bucket.Part
+	if part, r.err = r.from.GetVersionedPart(r.ctx, r.name, r.offset, fetchBytes); r.offset == 0 {
+		r.version = part.Version
+	}
+	switch {
+	case r.err != nil:
+		return r.err
+	case part.Version != r.version:
+		return errReplaced
+	case part.Size == 0:
+		return io.EOF
+	case len(part.Data) == 0:
+		r.err = fmt.Errorf("%s: the store gave an empty answer", r.name)
+		return r.err
+	}
+	r.fetched, r.offset = part.Data, r.offset+int64(len(part.Data))
+	r.sum.Write(r.fetched)
+	return nil
 }
 
 // A sorter turns a file's items into sections.
@@ -129,19 +152,17 @@ func (s *sorter) read(file io.Reader) error {
 		defer decoder.Close()
 		file = decoder
 	}
-	parse := itemfile.ParseJSON
 	switch transfer.Format {
 	case wire.Transfer_CSV:
-		return itemfile.CSV{Delimiter: rune(cmp.Or(transfer.CsvDelimiter, ",")[0]), Header: transfer.CsvHeader, KeyTypes: keyTypes(s.req.Keys)}.Each(file, s.take)
-	case wire.Transfer_ION:
-		parse = itemfile.ParseIon
-	}
-	return itemfile.EachLine(file, func(line int64, text []byte) error {
-		if it, wrong := parse(text); wrong != itemfile.ErrOnlyAMarker {
-			return s.take(line, it, wrong)
+		keys := []string{s.req.Keys.PartitionKey.GetName()}
+		if sortKey := s.req.Keys.SortKey; sortKey != nil {
+			keys = append(keys, sortKey.Name)
 		}
-		return nil
-	})
+		return itemfile.CSV{Delimiter: cmp.Or(transfer.CsvDelimiter, ",")[0], Header: transfer.CsvHeader, Keys: keys, KeyTypes: keyTypes(s.req.Keys)}.Each(file, s.take)
+	case wire.Transfer_ION:
+		return itemfile.EachItem(file, itemfile.ParseIon, s.take)
+	}
+	return itemfile.EachItem(file, itemfile.ParseJSON, s.take)
 }
 
 func keyTypes(keys *wire.IndexedTable) map[string]item.Type {
@@ -167,7 +188,7 @@ func (s *sorter) take(line int64, it item.Item, wrong error) error {
 		s.part.FirstError = cmp.Or(s.part.FirstError, fmt.Sprintf("%s, line %d: %.500s", s.req.File.Key, line, bytes.ToValidUTF8([]byte(wrong.Error()), nil)))
 	} else {
 		s.batch = append(s.batch, &wire.HistoryRow{
-			Hash: keyspace.Seed(s.req.Seed).Hash(key.Partition()), Key: key, Item: it, TimestampUs: uint64(s.req.Number)<<lineBits + uint64(line), CommitUs: 1,
+			Hash: keyspace.Seed(s.req.Seed).Hash(key.Partition()), Key: key, Item: it, TimestampUs: uint64(s.req.Number)<<positionBits + uint64(s.part.Items+1), CommitUs: 1,
 		})
 		s.part.Items, s.part.Bytes, s.bytes = s.part.Items+1, s.part.Bytes+int64(it.Size()), s.bytes+len(key)+work+itemOverhead
 	}

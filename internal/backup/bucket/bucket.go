@@ -33,7 +33,7 @@ type Bucket interface {
 
 // Open returns the bucket at file:///PATH, or at s3://BUCKET/PREFIX?endpoint=URL&region=NAME.
 // It only reads settings: whether the bucket can be reached shows when it is used.
-func Open(ctx context.Context, location string) (Bucket, error) {
+func Open(ctx context.Context, location string) (Source, error) {
 	u, err := url.Parse(location)
 	switch {
 	case err != nil:
@@ -41,7 +41,8 @@ func Open(ctx context.Context, location string) (Bucket, error) {
 	case u.User != nil:
 		return nil, fmt.Errorf("%s holds a secret: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead", u.Redacted())
 	case u.Scheme == "file" && u.Host == "" && filepath.IsAbs(u.Path):
-		return limit(folder(filepath.Clean(u.Path)), transferTimeout), nil
+		f := folder(filepath.Clean(u.Path))
+		return limitedSource{limit(f, transferTimeout), f}, nil
 	case u.Scheme == "s3" && u.Host != "":
 		return openS3(ctx, u)
 	}

@@ -1,12 +1,16 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"time"
 )
 
@@ -76,21 +80,40 @@ func (f folder) Get(_ context.Context, name string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-func (f folder) GetPart(_ context.Context, name string, offset, size int64) ([]byte, error) {
+func (f folder) GetPart(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	part, err := f.GetVersionedPart(ctx, name, offset, size)
+	return part.Data, err
+}
+
+func (f folder) GetVersionedPart(_ context.Context, name string, offset, size int64) (part Part, err error) {
 	path, err := f.path(name)
 	if err != nil {
-		return nil, err
+		return part, err
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return part, err
 	}
-	data := make([]byte, size)
-	n, err := file.ReadAt(data, offset)
-	if err == io.EOF {
-		err = nil
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if part.Version, err = versionOf(file); err != nil || offset >= part.Size {
+		return Part{}, err
 	}
-	return data[:n], errors.Join(err, file.Close())
+	part.Data = make([]byte, min(size, part.Size-offset))
+	_, unread := file.ReadAt(part.Data, offset)
+	after, err := versionOf(file)
+	if err == nil && after != part.Version {
+		err = fmt.Errorf("%s is being written", path)
+	}
+	return part, cmp.Or(err, unread)
+}
+
+// versionOf goes by the inode for a file that is renamed into place, and by the time for one that is written over.
+func versionOf(file *os.File) (Version, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return Version{}, err
+	}
+	return Version{fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano()), info.Size()}, nil
 }
 
 func (f folder) Modified(_ context.Context, name string) (time.Time, error) {
@@ -116,6 +139,31 @@ func (f folder) List(_ context.Context, under string) (map[string]int64, error) 
 			}
 		}
 		return unlessMissing(err)
+	})
+	return sizes, err
+}
+
+func (f folder) Find(ctx context.Context, prefix string, wanted func(string) bool, most int) (map[string]int64, error) {
+	sizes, root := map[string]int64{}, os.DirFS(string(f))
+	err := fs.WalkDir(root, path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return unlessMissing(err)
+		case entry.IsDir() && name != path.Dir(prefix) && !strings.HasPrefix(name, prefix):
+			return fs.SkipDir
+		case entry.IsDir() || !strings.HasPrefix(name, prefix) || !wanted(name):
+			return ctx.Err()
+		}
+		info, err := fs.Stat(root, name) // unlike the entry, this follows a link
+		if errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
+			return fmt.Errorf("%s: %w", name, ErrNotAFile)
+		} else if err != nil {
+			return err
+		}
+		if sizes[name] = info.Size(); len(sizes) > most {
+			return fs.SkipAll
+		}
+		return nil
 	})
 	return sizes, err
 }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -9,8 +10,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -18,6 +21,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 )
 
@@ -28,7 +32,7 @@ type s3Bucket struct {
 	prefix      string // empty, or ends in a slash
 }
 
-func openS3(ctx context.Context, u *url.URL) (Bucket, error) {
+func openS3(ctx context.Context, u *url.URL) (Source, error) {
 	options, err := parseS3Options(u.RawQuery)
 	if err != nil {
 		return nil, err
@@ -87,37 +91,50 @@ func isFull(err error) bool {
 }
 
 func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	return b.get(ctx, name, nil)
+	whole, err := b.get(ctx, name, nil)
+	return whole.Data, err
 }
 
 func (b *s3Bucket) GetPart(ctx context.Context, name string, offset, size int64) ([]byte, error) {
-	data, err := b.get(ctx, name, new(fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)))
-	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
-		return nil, nil
-	}
-	if n := int64(len(data)); n > size { // a proxy may ignore the range
-		data = data[min(offset, n):min(offset+size, n)]
-	}
-	return data, err
+	part, err := b.GetVersionedPart(ctx, name, offset, size)
+	return part.Data, err
 }
 
-func (b *s3Bucket) get(ctx context.Context, name string, byteRange *string) ([]byte, error) {
+func (b *s3Bucket) GetVersionedPart(ctx context.Context, name string, offset, size int64) (Part, error) {
+	part, err := b.get(ctx, name, new(fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)))
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
+		return Part{}, nil
+	}
+	if n := int64(len(part.Data)); n == part.Size { // a proxy may ignore the range
+		part.Data = part.Data[min(offset, n):min(offset+size, n)]
+	}
+	return part, err
+}
+
+func (b *s3Bucket) get(ctx context.Context, name string, byteRange *string) (Part, error) {
 	out, err := signed(b, func() (*s3.GetObjectOutput, error) {
 		return b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: new(b.prefix + name), Range: byteRange})
 	})
 	if noSuchKey(err) {
-		return nil, fmt.Errorf("%s: %w", b.prefix+name, fs.ErrNotExist)
+		return Part{}, fmt.Errorf("%s: %w", b.prefix+name, fs.ErrNotExist)
 	} else if err != nil {
-		return nil, err
+		return Part{}, err
 	}
 	data, err := io.ReadAll(out.Body)
 	if err := errors.Join(err, out.Body.Close()); err != nil {
-		return nil, err
+		return Part{}, err
 	}
 	if len(data) == 0 && out.ETag == nil {
-		return data, b.checkEmpty(ctx, name)
+		return Part{Data: data}, b.checkEmpty(ctx, name)
 	}
-	return data, nil
+	part := Part{data, Version{cmp.Or(aws.ToString(out.ETag), aws.ToTime(out.LastModified).String()), int64(len(data))}}
+	if out.ContentRange != nil {
+		_, size, _ := strings.Cut(*out.ContentRange, "/")
+		if part.Size, err = strconv.ParseInt(size, 10, 64); err != nil {
+			return Part{}, fmt.Errorf("%s: the store's Content-Range gives no size: %q", b.prefix+name, *out.ContentRange)
+		}
+	}
+	return part, nil
 }
 
 // checkEmpty tells an empty object from a proxy's empty answer.
@@ -147,8 +164,13 @@ func (b *s3Bucket) List(ctx context.Context, folder string) (map[string]int64, e
 }
 
 func (b *s3Bucket) list(ctx context.Context, prefix string) (map[string]int64, error) {
+	return b.Find(ctx, prefix, func(string) bool { return true }, math.MaxInt)
+}
+
+func (b *s3Bucket) Find(ctx context.Context, prefix string, wanted func(string) bool, most int) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	next := &s3.ListObjectsV2Input{Bucket: b.name, Prefix: new(b.prefix + prefix)}
+	// A name may have characters that XML can't carry.
+	next := &s3.ListObjectsV2Input{Bucket: b.name, Prefix: new(b.prefix + prefix), EncodingType: types.EncodingTypeUrl}
 	for {
 		page, err := signed(b, func() (*s3.ListObjectsV2Output, error) { return b.client.ListObjectsV2(ctx, next) })
 		if err != nil {
@@ -158,15 +180,19 @@ func (b *s3Bucket) list(ctx context.Context, prefix string) (map[string]int64, e
 			return nil, fmt.Errorf("%s: the store's answer is no list", *next.Prefix)
 		}
 		for _, object := range page.Contents {
-			if object.Key == nil || object.Size == nil && !strings.HasSuffix(*object.Key, "/") {
+			key := aws.ToString(object.Key)
+			if page.EncodingType == types.EncodingTypeUrl { // not every store heeds that
+				key, _ = url.QueryUnescape(key) // which leaves a malformed one empty
+			}
+			isFolder := strings.HasSuffix(key, "/") // stores that are built on a file system list those too
+			if key == "" || object.Size == nil && !isFolder {
 				return nil, fmt.Errorf("%s: the store listed an object without its name or its size", *next.Prefix)
 			}
-			// Stores that are built on a file system list their folders too.
-			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
-				sizes[strings.TrimPrefix(key, b.prefix)] = aws.ToInt64(object.Size)
+			if name := strings.TrimPrefix(key, b.prefix); !isFolder && wanted(name) {
+				sizes[name] = *object.Size
 			}
 		}
-		if !*page.IsTruncated {
+		if !*page.IsTruncated || len(sizes) > most {
 			return sizes, nil
 		}
 		// The SDK's paginator would take a missing token for the end, and a part of the list for the whole.

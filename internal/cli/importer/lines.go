@@ -71,7 +71,7 @@ func (f file) eachLine(ctx context.Context, read *atomic.Int64, take func(line i
 	if err != nil {
 		return fmt.Errorf("it isn't a gzipped file: %w", err)
 	}
-	if err := itemfile.EachLine(unzipped, func(line int64, text []byte) error { return cmp.Or(ctx.Err(), take(line, text)) }); err != nil {
+	if err := itemfile.EachRecord(unzipped, func(line int64, text []byte) error { return cmp.Or(ctx.Err(), take(line, text)) }); err != nil {
 		return err
 	} else if base64.StdEncoding.EncodeToString(sum.Sum(nil)) != f.md5 {
 		return errFileChanged

@@ -92,8 +92,8 @@ func TestRepeatedKeysAreFoundAcrossBuckets(t *testing.T) {
 func TestAFileWithABadLineMakesNoTableAndCanBeMended(t *testing.T) {
 	f, folder, text := new(fakeCluster), t.TempDir(), "\n"+linesOf(0, windowItems+1, "", "v")+" \r\n"
 	for line, says := range map[string]string{
-		"{}\r{}":                       "carriage return",
-		`{"Item":`:                     "each line must be",
+		"{}\r{}":                       "has no Item",
+		`{"Item":`:                     "each item must be",
 		`{"Item":{"pk":1}}`:            "not valid DynamoDB JSON",
 		`{"Item":{"pk":{"S":"1"}}}`:    "doesn't fit the keys",
 		`{"Item":{"other":{"N":"1"}}}`: "doesn't fit the keys",

@@ -18,7 +18,7 @@ import (
 
 // A Place is where exports go, and imports come from.
 type Place struct {
-	bucket.Bucket
+	bucket.Source
 	url string
 }
 

@@ -89,7 +89,8 @@ func newShippingCluster(t *testing.T) shippingCluster {
 func (c shippingCluster) shipping(every time.Duration, f func(*Shipper)) {
 	c.term(func(m *Manager) {
 		s := NewShipper(m, every, func() int64 { return time.Now().Add(c.controlWrongBy).UnixMilli() }, c.agent.clocks.read)
-		m.Transfers.Use(Places{"out": {Bucket: new(shippedtest.Memory)}}, s.date)
+		places, _ := OpenPlaces(c.Context(), []string{"file://" + c.TempDir() + "/out"}, "file:///backups")
+		m.Transfers.Use(places, s.date)
 		ctx, depose := context.WithCancel(c.Context())
 		var running sync.WaitGroup
 		running.Go(func() { s.Run(ctx) })

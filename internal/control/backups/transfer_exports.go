@@ -31,6 +31,9 @@ const baseNote = "base"
 
 // prepareExport returns what begins the export. Its time may be too recent to be restored, and the job then waits.
 func (ts *Transfers) prepareExport(ctx context.Context, call uint64, by string, t *wire.Transfer) (func(*controller.Controller, time.Duration) error, error) {
+	if strings.Contains(strings.ToLower("/"+strings.TrimSuffix(t.Prefix, "/")), strings.ToLower("/"+wire.ExportsFolder+"/")) { // some file systems ignore case
+		return nil, status.Errorf(codes.InvalidArgument, "an S3Prefix may not lead into a folder named %s, which holds other exports", wire.ExportsFolder)
+	}
 	shipper, probed, foundUs := ts.m.Pasts.shipper, uint64(0), uint64(0)
 	if t.AtS == 0 { // within the call, so that the export lacks what its caller writes next
 		ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
@@ -224,7 +227,8 @@ func writeManifests(ctx context.Context, place Place, t *wire.Transfer, parts []
 		}
 	}
 	put := func(name string, text []byte) error {
-		if err := place.Put(ctx, t.ExportKey(strings.TrimSuffix(name, "json")+"md5"), fmt.Appendf(nil, "%x", md5.Sum(text))); err != nil {
+		sum := md5.Sum(text)
+		if err := place.Put(ctx, t.ExportKey(strings.TrimSuffix(name, "json")+"md5"), base64.StdEncoding.AppendEncode(nil, sum[:])); err != nil {
 			return err
 		}
 		return place.Put(ctx, t.ExportKey(name), text)

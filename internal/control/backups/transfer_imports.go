@@ -1,27 +1,17 @@
 package backups
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/base64"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"math"
-	"path"
-	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/control/controller"
-	"heatsink/internal/data/itemfile"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
 )
@@ -29,8 +19,6 @@ import (
 // An import is a restore. Nodes sort its files into sections, and those are folded over an empty base.
 
 const (
-	// maxImportedFiles is DynamoDB's limit.
-	maxImportedFiles = 50_000
 	// importedSegmentBytes is what a split can cost a load, as with a backup's segments.
 	importedSegmentBytes = 64 << 20
 	// afterEveryLine is a second to fold to. It is also too late for any request ID to be looked for.
@@ -56,74 +44,6 @@ func prepareImport(ctx context.Context, call uint64, request *wire.TransferReque
 		t.TableId = made.GetId()
 		return err
 	}
-}
-
-// filesToImport lists, in the order of their names, the objects that have the prefix. It passes over an export's own files.
-func filesToImport(ctx context.Context, place Place, t *wire.Transfer) (*wire.TransferPart, error) {
-	sizes, err := place.List(ctx, path.Dir(t.Prefix))
-	if err != nil {
-		return nil, err
-	}
-	list, exports := new(wire.TransferPart), map[string][]*wire.TransferPart_File{}
-	for _, key := range slices.Sorted(maps.Keys(sizes)) {
-		if name := path.Base(key); !strings.HasPrefix(key, t.Prefix) || slices.Contains(itemfile.OwnFiles, name) || strings.HasPrefix(name, ".") {
-			continue
-		}
-		file := &wire.TransferPart_File{Key: key, Size: sizes[key]}
-		if folder := path.Dir(key); path.Base(folder) == "data" && strings.HasPrefix(folder+"/", t.Prefix) {
-			exports[path.Dir(folder)] = append(exports[path.Dir(folder)], file)
-		}
-		list.Files = append(list.Files, file)
-	}
-	switch n := len(list.Files); {
-	case n == 0:
-		return nil, failure{"S3NoSuchKey", fmt.Sprintf("no object in %s has the prefix %q", t.Bucket, t.Prefix)}
-	case n > maxImportedFiles:
-		return nil, failure{"LimitExceededException", fmt.Sprintf("%d objects have the prefix, and an import may have %d", n, maxImportedFiles)}
-	}
-	for folder, files := range exports {
-		if err := checkAgainstManifest(ctx, place, folder, files); err != nil {
-			return nil, err
-		}
-	}
-	return list, nil
-}
-
-// checkAgainstManifest gives an export's files their checksums, and sees that all are there. A folder that was made by hand has no manifest.
-func checkAgainstManifest(ctx context.Context, place Place, folder string, files []*wire.TransferPart_File) error {
-	name := path.Join(folder, itemfile.ManifestName)
-	text, err := place.Get(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		for _, own := range itemfile.OwnFiles {
-			if _, err := place.Get(ctx, path.Join(folder, own)); !errors.Is(err, fs.ErrNotExist) {
-				return cmp.Or[error](err, failure{unreadable, name + " is missing, so the export was unfinished, or only part of it was copied"})
-			}
-		}
-		return nil
-	} else if err != nil {
-		return err
-	}
-	unlisted := map[string]*wire.TransferPart_File{}
-	for _, file := range files {
-		unlisted[path.Base(file.Key)] = file
-	}
-	for lines := json.NewDecoder(itemfile.AsText(bytes.NewReader(text))); lines.More(); {
-		var listed itemfile.ListedFile
-		err := lines.Decode(&listed)
-		sum, sumErr := base64.StdEncoding.DecodeString(listed.MD5Checksum)
-		file := unlisted[path.Base(listed.DataFileS3Key)]
-		if err := cmp.Or(err, sumErr); err != nil {
-			return failure{unreadable, fmt.Sprintf("%s can't be read: %v", name, err)}
-		} else if file == nil {
-			return failure{unreadable, fmt.Sprintf("%s lists %q, which is missing", name, listed.DataFileS3Key)}
-		}
-		file.Md5 = sum
-		delete(unlisted, path.Base(file.Key))
-	}
-	for _, file := range unlisted {
-		return failure{unreadable, fmt.Sprintf("%s is not listed in %s, so it isn't part of that export", file.Key, name)}
-	}
-	return nil
 }
 
 // importFiles is all the work of such a job. If it returns nil, the table is whole or is being deleted.

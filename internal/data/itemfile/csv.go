@@ -1,8 +1,6 @@
 package itemfile
 
 import (
-	"bytes"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,59 +14,66 @@ import (
 
 // CSV says how to read such a file. As in DynamoDB, every attribute is a string unless it is a key, and an empty one is left out.
 type CSV struct {
-	Delimiter rune
+	Delimiter byte
 	Header    []string             // without one, it is the file's first record
+	Keys      []string             // the table's, which the header must name
 	KeyTypes  map[string]item.Type // of the table and of its indexes
 }
 
 // Each hands over the records. One that is wrong comes as an error, and those after it are still read.
+// It fails at a broken record of several lines, since that may have swallowed sound ones.
 func (c CSV) Each(r io.Reader, take func(line int64, it item.Item, wrong error) error) error {
-	limited := &io.LimitedReader{R: AsText(r)}
-	var unread bytes.Buffer
-	records, header := csv.NewReader(io.TeeReader(limited, &unread)), c.Header
-	records.Comma, records.FieldsPerRecord = c.Delimiter, len(header)
+	records, header := newCSVReader(r, c.Delimiter), c.Header
 	for {
-		limited.N = MaxLine
-		start := records.InputOffset()
-		record, err := records.Read()
-		restoreLineEnds(record, unread.Next(int(records.InputOffset()-start)))
-		wrong, isWrong := errors.AsType[*csv.ParseError](err)
-		switch {
-		case limited.N <= 0:
-			return errors.New("a record has no end: is a quote left open?")
-		case err == io.EOF:
+		record, err := records.next()
+		if err == io.EOF {
 			return nil
-		case isWrong && header != nil:
-			err = take(int64(wrong.StartLine), nil, wrong.Err)
+		}
+		if record.wrong == nil && header != nil && len(record.fields) != len(header) {
+			record.wrong = fmt.Errorf("it has %d fields, and the header has %d", len(record.fields), len(header))
+		}
+		var it item.Item
+		switch {
+		case err == errOpenQuote && header == nil:
+			err = fmt.Errorf("%w in the header: check InputCompressionType", err)
 		case err != nil:
-		case header == nil:
-			header, err = record, CheckHeader(record)
-		default:
-			line, _ := records.FieldPos(0)
-			it, wrong := c.itemOf(header, record)
-			err = take(int64(line), it, wrong)
+		case c.Header == nil && (header == nil || record.startsFile):
+			if err = c.checkOwnHeader(record, header); err == nil {
+				header = record.fields
+				continue
+			}
+		case record.wrong != nil && record.manyLines:
+			err = fmt.Errorf("a broken record spans several lines, so a quote may be left open, or line ends may differ: %w", record.wrong)
+		case c.Header == nil && len(header) > 1 && slices.Equal(record.fields, header):
+			record.wrong = errors.New("it repeats the header")
+		case record.wrong == nil:
+			it, record.wrong = c.itemOf(header, record.fields)
 		}
 		if err != nil {
+			return fmt.Errorf("line %d: %w", record.line, err)
+		} else if err := take(record.line, it, record.wrong); err != nil {
 			return err
 		}
 	}
 }
 
-// restoreLineEnds takes a record and the text that it was read from, since package csv turns CRLF into LF even between quotes.
-func restoreLineEnds(record []string, text []byte) {
-	if text = bytes.TrimLeft(text, "\r\n"); !bytes.ContainsRune(text, '"') { // blank lines come before it
-		return
+// checkOwnHeader takes the header of the file that this one was joined to, if there is one.
+func (c CSV) checkOwnHeader(record csvRecord, earlier []string) error {
+	text := strings.Join(record.fields, string(c.Delimiter))
+	switch {
+	case !utf8.ValidString(text) || strings.ContainsRune(text, 0):
+		return errors.New("the header is not text in UTF-8: check InputCompressionType, or save the file as UTF-8")
+	case earlier != nil && !slices.Equal(record.fields, earlier):
+		return fmt.Errorf("another file begins here, with the other header %.200q", text)
+	case record.wrong != nil:
+		return fmt.Errorf("the header is broken: %w", record.wrong)
 	}
-	for i, field := range record {
-		lines := strings.Split(field, "\n")
-		for j := range lines[1:] {
-			var line []byte
-			if line, text, _ = bytes.Cut(text, []byte("\n")); bytes.HasSuffix(line, []byte("\r")) {
-				lines[j] += "\r"
-			}
+	for _, key := range c.Keys {
+		if !slices.Contains(record.fields, key) {
+			return fmt.Errorf("the header %.200q doesn't name the table's key %q: check the Delimiter, or give a HeaderList", text, key)
 		}
-		record[i] = strings.Join(lines, "\n")
 	}
+	return CheckHeader(record.fields)
 }
 
 // CheckHeader fails unless each column has a name of its own.
@@ -86,7 +91,7 @@ func (c CSV) itemOf(header, record []string) (item.Item, error) {
 		if !isKey {
 			kind = item.S
 		}
-		if !utf8.ValidString(text) || !utf8.ValidString(header[i]) {
+		if !utf8.ValidString(text) {
 			return nil, ErrNotUnicode
 		} else if text != "" {
 			attributes[header[i]] = map[string]string{kind.String(): text}

@@ -12,7 +12,7 @@ import (
 	"heatsink/internal/data/item"
 )
 
-// Only Ion's text is read and written, and only as much of it as DynamoDB's exports use: one value on each line, without comments or long strings.
+// Only Ion's text is read and written, and only as much of it as DynamoDB's exports use: each value within one line, without comments or long strings.
 // A number is a decimal, a binary is a blob, a map is a struct, and a set is a list with an annotation that gives its type.
 
 const ionMarker, ionSet = "$ion_1_0", "$dynamodb_"
@@ -87,27 +87,27 @@ func appendIonText(dst, text []byte, quote byte) []byte {
 	return append(dst, quote)
 }
 
-// ErrOnlyAMarker is for a line that gives Ion's version, and no item. A reader may pass over it.
-var ErrOnlyAMarker = errors.New("it has only a marker")
+// errOnlyAMarker is for a line that gives Ion's version, and no item.
+var errOnlyAMarker = errors.New("it has only a marker")
 
 // ParseIon returns the item of a line of Ion. It is translated by way of DynamoDB JSON.
 func ParseIon(text []byte) (item.Item, error) {
 	if item.CheckUnicode(text) != nil {
-		return nil, fmt.Errorf("only Ion's text can be read, and %w", ErrNotUnicode)
+		return nil, malformed{fmt.Errorf("only Ion's text can be read, and %w", ErrNotUnicode)}
 	}
 	r := &ionReader{rest: text}
 	if r.take(ionMarker); r.atEnd() {
-		return nil, ErrOnlyAMarker
+		return nil, errOnlyAMarker
 	}
 	if !r.take("{") || r.symbol() != "Item" || !r.take(":") || !r.take("{") {
-		return nil, errors.New("each line must be one {Item:{...}}: only a full export can be imported")
+		return nil, malformed{errors.New("each value must be one {Item:{...}}: only a full export can be imported")}
 	}
 	r.fields(0)
 	if r.take(","); !r.take("}") || !r.atEnd() {
 		r.fail("the end of the line")
 	}
 	if r.err != nil {
-		return nil, r.err
+		return nil, malformed{r.err}
 	}
 	return item.ParseItem(r.json)
 }

@@ -2,8 +2,6 @@
 package itemfile
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -44,35 +42,13 @@ func AsText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOv
 // ErrNotUnicode is the error of a file in another encoding.
 var ErrNotUnicode = errors.New("it has bytes that are not UTF-8, or half of a surrogate pair: save the file as UTF-8")
 
-// EachLine hands over those that aren't blank, with their numbers.
-func EachLine(r io.Reader, take func(line int64, text []byte) error) error {
-	lines := bufio.NewScanner(AsText(r))
-	lines.Buffer(make([]byte, 64<<10), MaxLine)
-	line := int64(1)
-	for ; lines.Scan(); line++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-			continue
-		} else if lines.Err() != nil { // a file that is cut short ends in half a line
-			break
-		} else if err := take(line, lines.Bytes()); err != nil {
-			return err
-		}
-	}
-	if err := lines.Err(); err != nil {
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return nil
-}
-
 // A Line is one of DynamoDB JSON, which is just what BatchWriteItem takes as a PutRequest.
 type Line struct{ Item json.RawMessage }
 
 // ParseLine doesn't look into the item.
 func ParseLine(text []byte) (l Line, err error) {
-	if err = json.Unmarshal(text, &l); err != nil && bytes.ContainsRune(text, '\r') {
-		err = errors.New("it has a carriage return without a line feed: end each line with LF or CRLF")
-	} else if err != nil {
-		err = fmt.Errorf(`each line must be one {"Item":{...}}, in DynamoDB JSON, and this one is %.60q: %w`, text, err)
+	if err = json.Unmarshal(text, &l); err != nil {
+		err = malformed{fmt.Errorf(`each item must be one {"Item":{...}} within one line, in DynamoDB JSON, and this is %.60q: %w`, text, err)}
 	} else if l.Item == nil {
 		err = errors.New("it has no Item: only a full export can be imported, not an incremental one")
 	}
@@ -82,7 +58,9 @@ func ParseLine(text []byte) (l Line, err error) {
 // ParseJSON returns the item of a line of DynamoDB JSON.
 func ParseJSON(text []byte) (item.Item, error) {
 	l, err := ParseLine(text)
-	if item.CheckUnicode(text) != nil {
+	if notUnicode := item.CheckUnicode(text) != nil; notUnicode && err != nil {
+		return nil, malformed{ErrNotUnicode}
+	} else if notUnicode {
 		return nil, ErrNotUnicode
 	} else if err != nil {
 		return nil, err

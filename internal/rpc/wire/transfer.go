@@ -30,8 +30,11 @@ func (t *Transfer) DataKey(name string) string {
 	return t.ExportKey("data/" + name)
 }
 
+// ExportsFolder is what DynamoDB puts between an export's prefix and its ID.
+const ExportsFolder = "AWSDynamoDB"
+
 func (t *Transfer) exportsFolder() string {
-	return strings.TrimPrefix(strings.TrimSuffix(t.Prefix, "/")+"/AWSDynamoDB/", "/")
+	return strings.TrimPrefix(strings.TrimSuffix(t.Prefix, "/")+"/"+ExportsFolder+"/", "/")
 }
 
 // Add takes the counts of a part.

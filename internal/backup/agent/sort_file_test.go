@@ -1,0 +1,31 @@
+package agent
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"io"
+	"testing"
+
+	"heatsink/internal/backup/bucket"
+)
+
+// D1032 and D1037.
+func TestAFileIsReadInOneVersionToItsEnd(t *testing.T) {
+	url, _ := bucket.FolderURL(t.TempDir())
+	place, err := bucket.Open(t.Context(), url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := bytes.Repeat([]byte("a"), fetchBytes+1)
+	for name, next := range map[string][]byte{"kept": nil, "as long": bytes.ToUpper(first), "shorter": []byte("b"), "longer": append(first, 'b')} {
+		r := &fileReader{ctx: t.Context(), from: place, name: name, sum: md5.New()}
+		err, want := errors.Join(place.Put(t.Context(), name, first), r.fetch()), error(nil)
+		if next != nil {
+			err, want = errors.Join(err, place.Put(t.Context(), name, next)), errReplaced
+		}
+		if got, unread := io.ReadAll(r); err != nil || unread != want || want == nil && !bytes.Equal(got, first) {
+			t.Errorf("%s: %d bytes were read: %v, %v", name, len(got), err, unread)
+		}
+	}
+}

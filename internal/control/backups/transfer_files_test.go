@@ -1,0 +1,43 @@
+package backups
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// S32.
+func TestAnImportTakesFromAnExportsFolderOnlyWhatItsManifestLists(t *testing.T) {
+	const export = "n/AWSDynamoDB/1/"
+	for _, c := range []struct{ prefix, more, want string }{
+		{export + "data/", "", "[a b]"},
+		{export + "data/b", "", "[b]"},
+		{"n/", "n/AWSDynamoDB/10/other", "[a b other]"},
+		{export + "data/", export + "data/.stale/a", "[a b]"},
+		{"n/.hidden/", "n/.hidden/c", "[c]"},
+		{export + "data/", export + "data/zz/AWSDynamoDB/2/data/a", "is not listed"},
+		{export + "data/z", export + "data/zz/c", "is not listed"},
+		{export + "data", export + "data-2/c", "is not listed"},
+		{export, export + "zz/c", "is not listed"},
+	} {
+		places, err := OpenPlaces(t.Context(), []string{"file://" + t.TempDir() + "/exports"}, "file:///backups")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range strings.Fields(export + "data/a " + export + "data/b " + export + "manifest-files.json " + c.more) {
+			if err := places["exports"].Put(t.Context(), name, []byte(`{"dataFileS3Key":"moved/data/a"}{"dataFileS3Key":"moved/data/b"}`)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		list, err := filesToImport(t.Context(), places["exports"], &wire.Transfer{Prefix: c.prefix})
+		var names []string
+		for _, file := range list.GetFiles() {
+			names = append(names, file.Key[strings.LastIndex(file.Key, "/")+1:])
+		}
+		if got := fmt.Sprint(names, err); !strings.Contains(got, c.want) {
+			t.Errorf("%s beside %s gives %s", c.prefix, c.more, got)
+		}
+	}
+}
