@@ -109,7 +109,7 @@ var oversized = map[string]int{
 	"lab/sim.world":                 71,
 	"node/replica.Leader":           67,
 	"node/replica.Replica":          75,
-	"router/dynamo.call":            76,
+	"router/dynamo.call":            75,
 	"router/routing.Router":         60,
 }
 

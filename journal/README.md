@@ -118,6 +118,8 @@ wrong answers don't suffer from that. Latencies do.
 
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
+- [reading-imports](reading-imports.md): each stretch of a file is an item or a counted error, or the import fails
+- [level-6](level-6.md): why the oldest level stays at 4
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
 - [escrow](escrow.md): a few nodes keep what no partition logs, so that an old catalog gets it back
 - [founding](founding.md): an operator founds a cluster, once, so that empty machines never pass for a new one

@@ -34,7 +34,7 @@ func TestNoRetryAppliesAgainAlongAnyPathOfNames(t *testing.T) {
 }
 
 func TestARestoreBesideTheLastReleaseLetsNoRetryApplyAgain(t *testing.T) {
-	playBesideTheLastRelease(t, "backups/restore_beside_the_last_release.py")
+	playBesideRelease04(t, "backups/restore_beside_the_last_release.py")
 }
 
 func TestNoLongerDeletedBackupIsWrittenAgain(t *testing.T) {

@@ -21,8 +21,8 @@ func play(t *testing.T, path string, args ...string) {
 	verdict.Require(t, script(t, "./run", append([]string{path}, args...)...))
 }
 
-// playBesideTheLastRelease runs a script that needs HEATSINK_OLD.
-func playBesideTheLastRelease(t *testing.T, path string) {
+// playBesideRelease04 runs a script that needs HEATSINK_OLD.
+func playBesideRelease04(t *testing.T, path string) {
 	t.Helper()
 	const release04 = "539f7ade"
 	cmd := script(t, "./run", path)

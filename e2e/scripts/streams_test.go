@@ -7,7 +7,7 @@ import (
 )
 
 func TestOldControlTakesNoStream(t *testing.T) {
-	playBesideTheLastRelease(t, "streams/old_control_takes_a_stream.py")
+	playBesideRelease04(t, "streams/old_control_takes_a_stream.py")
 }
 
 func TestNoLongerMergeWhileDisablingLosesARecord(t *testing.T) {
@@ -21,5 +21,5 @@ func TestStreamsHoldForAnOutsideChecker(t *testing.T) {
 	play(t, "streams/records_through_power_cuts.py")
 	play(t, "streams/combined_writes_of_every_kind.py")
 	play(t, "streams/salvage_closes_a_shard.py")
-	playBesideTheLastRelease(t, "streams/streams_after_an_upgrade.py")
+	playBesideRelease04(t, "streams/streams_after_an_upgrade.py")
 }

@@ -14,7 +14,7 @@ func TestNoProcessJoinsARunningClusterOfRelease03(t *testing.T) {
 	for name, controls := range map[string]int{"one control process": 1, "three": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, last := start(t, clustertest.Release(t, release03), cluster.Config{Controls: controls}, 1), lastRelease(t)
+			s, next := start(t, clustertest.Release(t, release03), cluster.Config{Controls: controls}, 1), clustertest.Release(t, release04)
 			ms := s.Machines
 			Check(t, EveryRouterWrites(Patiently(t), s.Rig))
 			for _, role := range cluster.Roles {
@@ -26,7 +26,7 @@ func TestNoProcessJoinsARunningClusterOfRelease03(t *testing.T) {
 				if role == cluster.Control { // its peers must still be able to read the catalog
 					Check(t, s.up(Patiently(t), s.older, m))
 				} else {
-					Check(t, s.up(Patiently(t), last, m))
+					Check(t, s.up(Patiently(t), next, m))
 				}
 				ms.Pardon(m)
 				Check(t, EveryRouterWrites(Patiently(t), s.Rig))

@@ -32,7 +32,7 @@ type release struct {
 	level    level.Level // zero before there were any
 }
 
-const release03 = "abcc0f6f"
+const release03, release04, release05 = "abcc0f6f", "539f7ade", "be649a7d"
 
 var releases = []release{
 	{"d4b09e7", 7400, 1, false, 0}, // 0.1
@@ -41,7 +41,8 @@ var releases = []release{
 	{"2ebfe65", 7550, 3, true, 0},  // the last build without levels
 	{"6f839f66", 7600, 1, true, 2},
 	{release03, 7650, 1, true, 3},
-	{"539f7ade", 7700, 3, true, 4}, // 0.4
+	{release04, 7700, 3, true, 4},
+	{release05, 7750, 3, true, 5},
 }
 
 func (r release) fixture() string { return filepath.Join("testdata", r.commit+".zip") }

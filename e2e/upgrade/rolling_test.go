@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/workload"
@@ -33,8 +34,16 @@ func (s site) zone(n int) (members []*cluster.Member) {
 }
 
 func TestAnUpgradeFromTheLastReleaseRefusesNothingAndCanBeTakenBack(t *testing.T) {
+	upgradeAndTakeItBack(t, lastRelease)
+}
+
+func TestAnUpgradeFromRelease04RefusesNothingAndCanBeTakenBack(t *testing.T) {
+	upgradeAndTakeItBack(t, func(t *testing.T) string { return clustertest.Release(t, release04) })
+}
+
+func upgradeAndTakeItBack(t *testing.T, older func(*testing.T) string) {
 	t.Parallel()
-	s := start(t, lastRelease(t), cluster.Config{Controls: 3, Nodes: 6, Backups: "file://" + t.TempDir()}, 12)
+	s := start(t, older(t), cluster.Config{Controls: 3, Nodes: 6, Backups: "file://" + t.TempDir()}, 12)
 	s.Under(t.Context(), Crowd(workload.Keys("player", 500), Size(100.0, 2000), workload.Sessions), s.rollThereAndBack)
 	Verdict(t, s.Rig)
 	wantAllServed(t, s.History())

@@ -410,6 +410,12 @@ func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.Acce
 	})
 }
 
+func (s *service) EndSessions(ctx context.Context, key *wire.AccessKey) (*wire.Empty, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		return &wire.Empty{}, st.Sessions.End(now, client.OriginOf(ctx), key.SessionsEndedS)
+	})
+}
+
 // RevokeAccessKey is charged to no key, so that it is served even if the caller's own has been stolen and is flooding control.
 func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*wire.Empty, error) {
 	origin := client.OriginOf(ctx)

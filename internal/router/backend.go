@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/control/client"
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
@@ -94,6 +97,17 @@ func (b *backend) watch(ctx context.Context) {
 		default:
 		}
 	}
+}
+
+// EndSessions implements console.Keys.
+func (b *backend) EndSessions(ctx context.Context, key *wire.AccessKey, expiryS int64) error {
+	ctx, cancel := context.WithTimeout(client.WithOrigin(ctx, &wire.Origin{Caller: key.Id, CallerFingerprint: key.Fingerprint()}), keyPatience)
+	defer cancel()
+	if _, err := b.Control().EndSessions(ctx, &wire.AccessKey{SessionsEndedS: expiryS}); err != nil {
+		return errors.New(status.Convert(err).Message())
+	}
+	_, err := b.keys.await(key.Id, func(now *wire.AccessKey) bool { return now == nil || now.SessionsEndedS >= expiryS })
+	return err
 }
 
 var errKeyDoubted = errors.New("a request waits for news of its key")

@@ -22,7 +22,7 @@ const maxKeyWaiters, crowdPatience = 1024, 250 * time.Millisecond
 var (
 	errNoKeys    = errors.New("this router has not yet heard from control")
 	errUnfounded = errors.New(wire.Unfounded)
-	errKeysOld   = errors.New("this router knows no such access key, but has yet to hear from control whether it is new")
+	errKeysOld   = errors.New("this router knows no access key with that ID and secret, but has yet to hear from control whether it is new")
 )
 
 // keys are the valid access keys, as control last listed them.
@@ -87,8 +87,18 @@ func (k *keys) KnownKey(id []byte) *wire.AccessKey { return k.current.Load().byI
 // AccessKey implements dynamo.Backend. A key may have been made a moment ago, and a rejection tells
 // the client not to retry. So it says that there is none only on news that is later than the request.
 func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
+	return k.await(id, func(key *wire.AccessKey) bool { return key != nil })
+}
+
+// LatestKey implements dynamo.Backend.
+func (k *keys) LatestKey(known *wire.AccessKey) (*wire.AccessKey, error) {
+	return k.await(known.Id, func(key *wire.AccessKey) bool { return key != nil && !key.EqualVT(known) })
+}
+
+// await returns the key of an ID, or nil, once that is as wanted or there is news that is later than the call.
+func (k *keys) await(id string, wanted func(*wire.AccessKey) bool) (*wire.AccessKey, error) {
 	ring, came := k.current.Load(), time.Now()
-	if key := ring.byID[id]; key != nil {
+	if key := ring.byID[id]; wanted(key) {
 		return key, nil
 	}
 	if err := k.whyNotReady(ring); errors.Is(err, client.ErrWrongSecrets) { // no wait will mend that
@@ -107,13 +117,13 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 		patience = crowdPatience
 	}
 	timeout := time.After(patience)
-	for ring.byID[id] == nil && !ring.asOf.After(came) {
+	for !wanted(ring.byID[id]) && !ring.asOf.After(came) {
 		wait.Wake(k.doubted)
 		select {
 		case <-ring.replaced:
 			ring = k.current.Load()
 		case <-timeout:
-			if ring = k.current.Load(); ring.byID[id] == nil {
+			if ring = k.current.Load(); !wanted(ring.byID[id]) {
 				return nil, cmp.Or(k.whyNotReady(ring), errKeysOld)
 			}
 		}

@@ -40,6 +40,13 @@ func (c levelledControl) RestoreBackup(ctx context.Context, restore *wire.Restor
 	return c.ControlClient.RestoreBackup(ctx, restore, options...)
 }
 
+func (c levelledControl) EndSessions(ctx context.Context, key *wire.AccessKey, options ...grpc.CallOption) (*wire.Empty, error) {
+	if err := c.require(ctx, key); err != nil {
+		return nil, err
+	}
+	return c.ControlClient.EndSessions(ctx, key, options...)
+}
+
 // require asks control before it refuses, since the router may not have heard yet that an upgrade was finished.
 func (c levelledControl) require(ctx context.Context, request proto.Message) error {
 	needed := level.Needed(request)

@@ -79,6 +79,13 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D80](d80-a-deposed-leader-denies-a-write.md) | a leader behind a firewall throttles the retry of a write that its successor stored | fixed |
 | [D91](d91-nodes-that-have-just-joined.md) | an empty catalog can deny a table of nodes that have just joined | fixed |
 | [time to live's status](disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
+| [D1032](d1032-a-linked-file-is-cut-short.md) | an import read only the first bytes of a linked file | fixed |
+| [D1033](d1033-csv-with-cr-imports-nothing.md) | a CSV file whose lines end in CR imported no row | fixed |
+| [D1034](d1034-gzipped-csv-is-an-empty-table.md) | a gzipped CSV file, imported without `GZIP`, gave an empty table | fixed |
+| [D1035](d1035-an-open-quote-drops-rows.md) | one open quote dropped every later row | fixed |
+| [D1036](d1036-items-that-share-a-line.md) | items that shared a line were all dropped, and counted as one | fixed |
+| [D1037](d1037-an-import-splices-two-versions.md) | an import spliced two versions of an object | fixed |
+| [D1038](d1038-export-checksums-in-hex.md) | an export's `.md5` files were in hex | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
 
@@ -125,6 +132,9 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [H35](h35-a-catch-up-spends-the-disk.md) | a catch-up from the log can leave a disk too full to compact or delete | fixed |
 | [H28](h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
 | [a batch's retry](retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
+| [H1000](h1000-a-new-secret-is-rejected.md) | a new secret was rejected at first, if its ID had been used before | fixed |
+| [H1009](h1009-an-import-lists-the-whole-bucket.md) | importing one file made control list the whole bucket | fixed |
+| [H1010](h1010-an-odd-name-stops-an-import.md) | another object's odd name made an import fail | fixed |
 
 **Security**
 
@@ -142,6 +152,10 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [S10](s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
 | [S11](s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
 | [S12](s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | fixed |
+| [S1300](s1300-logging-out-ends-no-session.md) | logging out of the console ended no session | fixed |
+| [S30](s30-a-revoked-secret-under-a-reused-id.md) | a revoked secret deleted tables and made keys, once its ID had been used again | fixed |
+| [S31](s31-a-key-made-again-has-no-limits.md) | a key that was made again under its ID had no limits | fixed |
+| [S32](s32-a-key-rewrites-anothers-export.md) | a limited key could rewrite the items of another table's export | fixed |
 
 **Bystanders, budgets and overload**
 

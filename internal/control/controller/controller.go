@@ -57,6 +57,7 @@ type Config struct {
 type Controller struct {
 	Keys        *Keyring
 	Revocations *Revocations
+	Sessions    Sessions
 	Backups     *Backups
 	BackupSets  *BackupSets
 	BackupCuts  *BackupCuts
@@ -171,6 +172,7 @@ func newController(cfg Config) *Controller {
 		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, escrow: s.Escrow, out: s.out, log: cfg.Log,
 	}
 	s.Keys.revoking = s.Revocations.add
+	s.Sessions = Sessions{keys: s.Keys, levels: s.Levels, allowances: s.allowances}
 	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, directories: s.directories}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},

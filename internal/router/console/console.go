@@ -6,6 +6,7 @@
 package console
 
 import (
+	"context"
 	"embed"
 	"encoding/json"
 	"io"
@@ -40,6 +41,9 @@ type Door interface {
 // Keys finds valid access keys, as dynamo.Backend does.
 type Keys interface {
 	AccessKey(id string) (*wire.AccessKey, error)
+	LatestKey(known *wire.AccessKey) (*wire.AccessKey, error)
+	// EndSessions raises the key's SessionsEndedS, for every router.
+	EndSessions(ctx context.Context, key *wire.AccessKey, expiryS int64) error
 }
 
 type console struct {

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,8 +17,10 @@ import (
 
 // A fakeRouter answers every call with the name of its caller.
 type fakeRouter struct {
-	keys map[string]*wire.AccessKey // nil until control has been heard
-	now  time.Time
+	keys   map[string]*wire.AccessKey // nil until control has been heard
+	now    time.Time
+	news   *wire.AccessKey // which it has yet to hear of
+	cutOff bool
 }
 
 func newRouter() *fakeRouter {
@@ -35,6 +38,21 @@ func (f *fakeRouter) AccessKey(id string) (*wire.AccessKey, error) {
 		return nil, errors.New("not known yet")
 	}
 	return f.keys[id], nil
+}
+
+func (f *fakeRouter) LatestKey(known *wire.AccessKey) (*wire.AccessKey, error) {
+	if f.news != nil {
+		f.keys[f.news.Id] = f.news
+	}
+	return f.AccessKey(known.Id)
+}
+
+func (f *fakeRouter) EndSessions(_ context.Context, key *wire.AccessKey, expiryS int64) error {
+	if f.cutOff {
+		return errors.New("no control")
+	}
+	key.SessionsEndedS = expiryS
+	return nil
 }
 
 // send takes headers as name, value, name, value.
@@ -92,6 +110,29 @@ func TestASessionHoldsAtAnyRouterUntilItEnds(t *testing.T) {
 	}
 	if w := (&fakeRouter{}).ask(inspect.FindTables, session); w.Code != http.StatusServiceUnavailable {
 		t.Errorf("a router that has just started must neither answer nor end the session: %d", w.Code)
+	}
+}
+
+func TestLoggingOutEndsEveryCopyOfTheSessionOrSaysThatItHasNot(t *testing.T) {
+	f := newRouter()
+	session := f.logIn()
+	for _, f.cutOff = range []bool{true, false} {
+		w := f.send("DELETE", Path+"session", "", "Cookie", cookieName+"="+session)
+		ended := f.ask(inspect.FindTables, session).Code == http.StatusUnauthorized
+		if ended == f.cutOff || ended != (w.Code == http.StatusOK) || w.Result().Cookies()[0].MaxAge >= 0 {
+			t.Errorf("cut off: %v; ended: %v; %d %s", f.cutOff, ended, w.Code, w.Body)
+		}
+	}
+	if w := f.ask(inspect.FindTables, f.logIn()); w.Code != http.StatusOK {
+		t.Errorf("a new session in the same second gets %d", w.Code)
+	}
+}
+
+func TestANewSecretUnderAKnownIDLogsIn(t *testing.T) {
+	f := newRouter()
+	f.news = &wire.AccessKey{Id: "ada", Secret: "new"}
+	if w := f.send("POST", Path+"session", `{"ID": "ada", "Secret": "new"}`); w.Code != http.StatusOK {
+		t.Errorf("%d %s", w.Code, w.Body)
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 )
 
 // token is a session: ID:EXPIRY:MAC, keyed with the access key's own secret. Any router
-// can check one and none has to keep it, and once the key is revoked none can.
+// can check one and none has to keep it, and once the key is revoked none can. The key records which have been ended.
 func token(key *wire.AccessKey, expiry int64) string {
 	claim := key.Id + ":" + strconv.FormatInt(expiry, 10)
 	mac := hmac.New(sha256.New, []byte(key.Secret))
@@ -30,27 +30,41 @@ func token(key *wire.AccessKey, expiry int64) string {
 	return claim + ":" + hex.EncodeToString(mac.Sum(nil))
 }
 
-// caller returns the key of the request's session, or nil if it has no valid one.
-func (c console) caller(r *http.Request) (*wire.AccessKey, error) {
+// findSigner returns the key whose secret has made a token, or nil. It also returns the key of that ID, if there is one.
+func (c console) findSigner(id string, expiry int64, offered string) (signer, named *wire.AccessKey, _ error) {
+	// Comparing tokens rather than secrets takes the same time whatever their lengths.
+	made := func(key *wire.AccessKey) bool { return hmac.Equal([]byte(offered), []byte(token(key, expiry))) }
+	key, err := c.keys.AccessKey(id)
+	if key != nil && !made(key) {
+		key, err = c.keys.LatestKey(key)
+	}
+	if key == nil || !made(key) {
+		return nil, key, err
+	}
+	return key, key, nil
+}
+
+// session returns the key of the request's session, or nil if it has no valid one.
+func (c console) session(r *http.Request) (_ *wire.AccessKey, expiry int64, _ error) {
 	// Cookies don't tell ports apart, so this may be another cluster's.
 	cookie, err := r.Cookie(cookieName)
 	if err != nil {
-		return nil, nil
+		return nil, 0, nil
 	}
 	id, rest, _ := strings.Cut(cookie.Value, ":")
 	date, _, _ := strings.Cut(rest, ":")
-	expiry, _ := strconv.ParseInt(date, 10, 64) // if it is no number, the token won't match
-	switch key, err := c.keys.AccessKey(id); {
+	expiry, _ = strconv.ParseInt(date, 10, 64) // if it is no number, the token won't match
+	switch key, named, err := c.findSigner(id, expiry, cookie.Value); {
 	case err != nil:
-		return nil, err
-	case key == nil || !hmac.Equal([]byte(cookie.Value), []byte(token(key, expiry))):
-		c.logFailure(r, key, "The session's cookie was not made with the secret of a valid access key")
-	case c.now().Unix() >= expiry:
+		return nil, 0, err
+	case key == nil:
+		c.logFailure(r, named, "The session's cookie was not made with the secret of a valid access key")
+	case max(c.now().Unix(), key.SessionsEndedS) >= expiry:
 		c.logFailure(r, key, "The session has ended")
 	default:
-		return key, nil
+		return key, expiry, nil
 	}
-	return nil, nil
+	return nil, 0, nil
 }
 
 // logFailure takes the key that the request named, or nil if there is none such.
@@ -62,7 +76,7 @@ const keysUnknown = "This router has not yet heard from control"
 
 func (c console) loggedIn(handle func(http.ResponseWriter, *http.Request, *wire.AccessKey)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		switch key, err := c.caller(r); {
+		switch key, _, err := c.session(r); {
 		case err != nil:
 			fail(w, http.StatusServiceUnavailable, keysUnknown)
 		case key == nil:
@@ -79,27 +93,36 @@ func (c console) logIn(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusBadRequest, "Send an ID and a Secret, as JSON")
 		return
 	}
-	key, err := c.keys.AccessKey(in.ID)
+	expiry := c.now().Add(sessionLife).Unix()
+	key, named, err := c.findSigner(in.ID, expiry, token(&wire.AccessKey{Id: in.ID, Secret: in.Secret}, expiry))
 	if err != nil {
 		fail(w, http.StatusServiceUnavailable, keysUnknown)
 		return
-	}
-	// Comparing tokens rather than secrets takes the same time whatever their lengths.
-	expiry := c.now().Add(sessionLife).Unix()
-	offered := token(&wire.AccessKey{Id: in.ID, Secret: in.Secret}, expiry)
-	if key == nil || !hmac.Equal([]byte(offered), []byte(token(key, expiry))) {
+	} else if key == nil {
 		const why = "There is no such access key, or that is not its secret"
-		c.logFailure(r, key, why)
+		c.logFailure(r, named, why)
 		fail(w, http.StatusUnauthorized, why)
 		return
 	}
 	slog.Info("logged in to the console", "audit", "session", "by", key.Id, "from", r.RemoteAddr)
-	setCookie(w, r, offered, int(sessionLife.Seconds()))
+	setCookie(w, r, token(key, max(expiry, key.SessionsEndedS+1)), int(sessionLife.Seconds()))
 	describeSession(w, r, key)
 }
 
-func (console) logOut(w http.ResponseWriter, r *http.Request) {
+// logOut ends the session, and with it the earlier ones of its key, so that one date stands for them all.
+// The browser forgets its cookie even if that fails, since it may be left unattended.
+func (c console) logOut(w http.ResponseWriter, r *http.Request) {
 	setCookie(w, r, "", -1)
+	key, expiry, err := c.session(r)
+	if key != nil {
+		err = c.keys.EndSessions(r.Context(), key, expiry)
+	}
+	if err != nil {
+		respond(w, http.StatusServiceUnavailable, map[string]string{
+			"__type": "LoggedOutOnlyHere", "message": "This browser is logged out, but a copy of its cookie may still work: " + err.Error(),
+		})
+		return
+	}
 	respond(w, http.StatusOK, struct{}{})
 }
 

@@ -18,15 +18,17 @@ func (c *call) authenticate() (err error) {
 	if c.caller != nil {
 		return nil
 	}
-	if c.caller, err = c.findSigner(); err == nil {
+	if c.caller, err = (signatureCheck{c}).findSigner(); err == nil {
 		c.http.Trust(xxhash.Sum64String(c.caller.Id))
 	}
 	return err
 }
 
-func (c *call) findSigner() (key *wire.AccessKey, err error) {
-	header := &c.http.Header
-	if c.auth, err = sigv4.Parse(header.Get("authorization")); err != nil {
+// A signatureCheck finds out which key has signed a call.
+type signatureCheck struct{ *call }
+
+func (c signatureCheck) findSigner() (key *wire.AccessKey, err error) {
+	if c.auth, err = sigv4.Parse(c.http.Header.Get("authorization")); err != nil {
 		return nil, signatureFailure(err)
 	}
 	if key = c.server.backend.KnownKey(c.auth.KeyID); key == nil {
@@ -37,13 +39,14 @@ func (c *call) findSigner() (key *wire.AccessKey, err error) {
 			return nil, err
 		}
 	}
-	// A body that waits here can't be evicted, so it is weighed by the memory that it holds.
-	if err := c.enterLane(unverifiedFlow(c.http), cap(c.body)); err != nil {
-		return nil, err
+	signedAt, err := c.verify(key)
+	if err == errWrongSecret {
+		if key, err = c.awaitSuccessor(key); err == nil {
+			signedAt, err = c.verify(key)
+		}
 	}
-	signedAt, err := c.server.verifier.Verify(&c.auth, key.Secret, header, c.body)
 	if err != nil {
-		return nil, signatureFailure(err)
+		return nil, err
 	}
 	if err := c.checkDate(signedAt); err != nil {
 		return nil, err
@@ -51,6 +54,47 @@ func (c *call) findSigner() (key *wire.AccessKey, err error) {
 	c.signedMs = signedAt.UnixMilli()
 	return key, nil
 }
+
+func (c signatureCheck) verify(key *wire.AccessKey) (signedAt time.Time, _ error) {
+	// A body that waits here can't be evicted, so it is weighed by the memory that it holds.
+	if err := c.enterLane(unverifiedFlow(c.http), cap(c.body)); err != nil {
+		return signedAt, err
+	}
+	signedAt, err := c.server.verifier.Verify(&c.auth, key.Secret, &c.http.Header, c.body)
+	if errors.Is(err, sigv4.ErrMismatch) {
+		return signedAt, errWrongSecret
+	} else if err != nil {
+		return signedAt, signatureFailure(err)
+	}
+	return signedAt, nil
+}
+
+// doubtedShare of the memory for bodies may wait in awaitSuccessor. Anybody who knows a key's ID can fill that.
+const doubtedShare = 8
+
+// awaitSuccessor returns the key that has just taken over this one's ID. If there is none, the signature is wrong.
+func (c signatureCheck) awaitSuccessor(key *wire.AccessKey) (*wire.AccessKey, error) {
+	if !c.mayWait {
+		return nil, errMustWait
+	}
+	c.leaveLane()
+	if s, bytes := c.server, int64(c.http.BodyMemory()); bytes > 0 {
+		if !s.doubted.take(key.Id, bytes, s.http.Limits.Bodies/doubtedShare) {
+			return nil, errBodiesDoubted
+		}
+		defer s.doubted.release(key.Id, bytes)
+	}
+	switch latest, err := c.server.backend.LatestKey(key); {
+	case latest == nil:
+		return nil, cmp.Or(err, error(errNoSuchKey))
+	case latest.Secret == key.Secret:
+		return nil, errWrongSecret
+	default:
+		return latest, nil
+	}
+}
+
+var errBodiesDoubted = &refusal{reason: wire.Refusal_BUSY, detail: "The signature doesn't match the secret that this router knows, and too many large requests wait to hear whether that is new"}
 
 // awaitKey waits for a key that may have been made a moment ago.
 func (s *Server) awaitKey(id []byte) (*wire.AccessKey, error) {
@@ -95,6 +139,8 @@ func (c *call) checkDate(signedAt time.Time) error {
 	}
 	return obstacle(kindInvalidSignature, sentence(err.Error())) // an earlier attempt may have been in time, and an early one's copy may be
 }
+
+var errWrongSecret = signatureFailure(sigv4.ErrMismatch)
 
 var errNoSuchKey = obstacle(kindUnrecognizedClient, "The security token included in the request is invalid: there is no such access key, or it was revoked")
 

@@ -258,3 +258,12 @@ func TestTLS(t *testing.T) {
 	d.call("GetItem", getAnn).is(`{}`)
 	d.call("UpdateItem", payAnn).is(`{'Attributes':{'gold':{'N':'1'}}}`) // over TLS it needs no signed ID
 }
+
+// H1000.
+func TestANewSecretUnderAKnownIDIsNotRejected(t *testing.T) {
+	d := openDoor(t)
+	next := d.KnownKey([]byte("root")).CloneVT()
+	next.Secret, d.signer = "next", sigv4.NewSigner("root", "next")
+	d.awaitKey = func(id string) { d.with(func() { d.keys[id] = next }) }
+	d.call("GetItem", getAnn).is(`{}`)
+}

@@ -97,16 +97,16 @@ func (cs *callers) remove(id string, bytes int) {
 }
 
 // awaitTurn returns once the key may make a call that isn't for items. One that fails here has had no effect.
-func (s *Server) awaitTurn(id, target string, body []byte) (leave func(), err error) {
+func (s *Server) awaitTurn(key *wire.AccessKey, target string, body []byte) (leave func(), err error) {
 	width, bytes := cmp.Or(inHand[target], callsInHand), 0
 	if cap(body) > quickBytes { // a smaller one is in its connection's own buffer
 		bytes = cap(body)
 	}
-	leave, err = s.callers.enter(id, target, width, bytes, time.Now().Add(callWait))
+	leave, err = s.callers.enter(key.Id, target, width, bytes, time.Now().Add(callWait))
 	if err != nil {
 		return nil, err
 	}
-	if s.backend.KnownKey([]byte(id)) == nil { // it was revoked while the call waited
+	if now := s.backend.KnownKey([]byte(key.Id)); now == nil || now.Secret != key.Secret { // it was revoked while the call waited
 		leave()
 		return nil, errNoSuchKey
 	}

@@ -113,6 +113,10 @@ func (f *fakeCluster) AccessKey(id string) (key *wire.AccessKey, _ error) {
 	return key, nil
 }
 
+func (f *fakeCluster) LatestKey(known *wire.AccessKey) (*wire.AccessKey, error) {
+	return f.AccessKey(known.Id)
+}
+
 func (f *fakeCluster) KnownKey(id []byte) *wire.AccessKey {
 	f.mu.Lock()
 	defer f.mu.Unlock()

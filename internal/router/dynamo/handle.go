@@ -44,7 +44,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 			return err
 		}
 		c.leaveLane()
-		leave, err := s.awaitTurn(c.caller.Id, op.Target, c.body)
+		leave, err := s.awaitTurn(c.caller, op.Target, c.body)
 		if err != nil {
 			return err
 		}

@@ -113,6 +113,7 @@ type Server struct {
 	ration   *ration
 	callers  callers
 	bodies   bodies
+	doubted  bodies // whose signatures may be of a secret that is yet to be heard of
 	waste    waste
 	metrics  metrics
 	auditor  auditor
@@ -144,7 +145,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 	cores := cmp.Or(config.Cores, runtime.GOMAXPROCS(0))
 	s := &Server{
 		backend: backend, lanes: newLanes(cores), pacer: newPacer(), ration: newRation(cores), metrics: newMetrics(registry),
-		callers: callers{byID: map[string]*caller{}}, bodies: bodies{byKey: map[string]int64{}},
+		callers: callers{byID: map[string]*caller{}}, bodies: bodies{byKey: map[string]int64{}}, doubted: bodies{byKey: map[string]int64{}},
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
 		auditor: newAuditor(), private: config.PrivateNetwork || config.TLSCert != "", needsID: !config.AcceptWritesWithoutID,
 	}

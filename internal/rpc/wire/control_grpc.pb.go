@@ -49,6 +49,7 @@ const (
 	Control_CreateAccessKey_FullMethodName    = "/heatsink.v1.Control/CreateAccessKey"
 	Control_ListAccessKeys_FullMethodName     = "/heatsink.v1.Control/ListAccessKeys"
 	Control_RevokeAccessKey_FullMethodName    = "/heatsink.v1.Control/RevokeAccessKey"
+	Control_EndSessions_FullMethodName        = "/heatsink.v1.Control/EndSessions"
 	Control_CreateBackup_FullMethodName       = "/heatsink.v1.Control/CreateBackup"
 	Control_DescribeBackup_FullMethodName     = "/heatsink.v1.Control/DescribeBackup"
 	Control_ListBackups_FullMethodName        = "/heatsink.v1.Control/ListBackups"
@@ -103,6 +104,7 @@ type ControlClient interface {
 	CreateAccessKey(ctx context.Context, in *AccessKey, opts ...grpc.CallOption) (*AccessKey, error)
 	ListAccessKeys(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*AccessKeyList, error)
 	RevokeAccessKey(ctx context.Context, in *AccessKeyId, opts ...grpc.CallOption) (*Empty, error)
+	EndSessions(ctx context.Context, in *AccessKey, opts ...grpc.CallOption) (*Empty, error)
 	// Creating, deleting and restoring go on after these have answered.
 	CreateBackup(ctx context.Context, in *NewBackup, opts ...grpc.CallOption) (*Backup, error)
 	DescribeBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error)
@@ -303,6 +305,16 @@ func (c *controlClient) RevokeAccessKey(ctx context.Context, in *AccessKeyId, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Control_RevokeAccessKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) EndSessions(ctx context.Context, in *AccessKey, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_EndSessions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -586,6 +598,7 @@ type ControlServer interface {
 	CreateAccessKey(context.Context, *AccessKey) (*AccessKey, error)
 	ListAccessKeys(context.Context, *Empty) (*AccessKeyList, error)
 	RevokeAccessKey(context.Context, *AccessKeyId) (*Empty, error)
+	EndSessions(context.Context, *AccessKey) (*Empty, error)
 	// Creating, deleting and restoring go on after these have answered.
 	CreateBackup(context.Context, *NewBackup) (*Backup, error)
 	DescribeBackup(context.Context, *BackupName) (*Backup, error)
@@ -679,6 +692,9 @@ func (UnimplementedControlServer) ListAccessKeys(context.Context, *Empty) (*Acce
 }
 func (UnimplementedControlServer) RevokeAccessKey(context.Context, *AccessKeyId) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeAccessKey not implemented")
+}
+func (UnimplementedControlServer) EndSessions(context.Context, *AccessKey) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method EndSessions not implemented")
 }
 func (UnimplementedControlServer) CreateBackup(context.Context, *NewBackup) (*Backup, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateBackup not implemented")
@@ -1060,6 +1076,24 @@ func _Control_RevokeAccessKey_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).RevokeAccessKey(ctx, req.(*AccessKeyId))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_EndSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccessKey)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).EndSessions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_EndSessions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).EndSessions(ctx, req.(*AccessKey))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1584,6 +1618,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeAccessKey",
 			Handler:    _Control_RevokeAccessKey_Handler,
+		},
+		{
+			MethodName: "EndSessions",
+			Handler:    _Control_EndSessions_Handler,
 		},
 		{
 			MethodName: "CreateBackup",

@@ -60,6 +60,7 @@ const (
 	// Identity.
 
 	// Access keys.
+	Logouts Level = 6 // a key records which of its console sessions have been ended
 
 	// Denials and reads.
 	WholeDenials Level = 6 // a logged denial names its SDK's call, and a merge doesn't hasten its end
@@ -151,7 +152,7 @@ var introduced = map[Level][]string{
 		// Identity.
 
 		// Access keys. A caller's fingerprint needs no gate: it isn't stored, and release 0.5 does without.
-		"Origin.caller_fingerprint",
+		"Origin.caller_fingerprint", "AccessKey.sessions_ended_s",
 
 		// Denials and reads.
 		"DenialsCommand.Block.has_tries",

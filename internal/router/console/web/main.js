@@ -38,6 +38,7 @@ function show() {
 function enter(newSession, refusal = "") {
   session = newSession;
   $("#refusal").textContent = refusal;
+  $("#log-out").textContent = "Log out";
   show();
 }
 
@@ -57,7 +58,11 @@ $("#login").addEventListener("submit", event => {
   form.Secret.value = "";
 });
 
-$("#log-out").addEventListener("click", () => request("DELETE", "session").then(() => enter(null)));
+// Only the router can remove the cookie, so without its answer the page must not look logged out.
+$("#log-out").addEventListener("click", () => request("DELETE", "session").then(() => enter(null), trouble => {
+  if (trouble.type === "LoggedOutOnlyHere") return enter(null, trouble.message);
+  $("#log-out").textContent = "Logging out failed. Try again";
+}));
 addEventListener("hashchange", show);
 $("#unencrypted").hidden = isSecureContext;
 request("GET", "session").then(enter, () => enter(null));
