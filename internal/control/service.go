@@ -24,6 +24,7 @@ import (
 	"heatsink/internal/control/controller"
 	"heatsink/internal/control/usage"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
 )
@@ -268,13 +269,20 @@ func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*w
 }
 
 func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
-	if l := s.leader.Load(); l != nil {
-		l.shipper.CatchUp(ctx, table.Name)
+	l := s.leader.Load()
+	if l != nil {
+		if !s.level.Allows(level.ClosingTables) {
+			l.shipper.CatchUp(ctx, table.Name)
+		}
 		l.rememberForLedger(table.Name)
 	}
-	return s.changeTable(ctx, table.Name, func(st *controller.Controller, now time.Duration, call uint64) (*wire.Table, error) {
+	deleted, err := s.changeTable(ctx, table.Name, func(st *controller.Controller, now time.Duration, call uint64) (*wire.Table, error) {
 		return st.DeleteTable(now, call, table.Name)
 	})
+	if l != nil && err == nil && deleted.Closing {
+		l.shipper.AwaitEnd(ctx, deleted.Id)
+	}
+	return deleted, err
 }
 
 func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {

@@ -58,8 +58,10 @@ type cluster struct {
 	waited  atomic.Int64 // the time that the controller is told has passed
 }
 
-func newCluster(t *testing.T) *cluster {
-	c := &cluster{deposits: map[string]*wire.Deposits{}, T: t, catalog: map[string][]byte{}, level: level.Newest}
+func newCluster(t *testing.T) *cluster { return newClusterAt(t, level.Newest) }
+
+func newClusterAt(t *testing.T, at level.Level) *cluster {
+	c := &cluster{deposits: map[string]*wire.Deposits{}, T: t, catalog: map[string][]byte{}, level: at}
 	c.agents = &c.agent
 	var err error
 	c.store, err = OpenStore(t.Context(), "file://"+t.TempDir())
@@ -141,7 +143,7 @@ func (c *cluster) hearNodes(s *controller.Controller) {
 			desc := new(wire.Descriptor)
 			if strings.HasPrefix(key, "partition/") && desc.UnmarshalVT(value) == nil && desc.Members[0].Address == report.Node.Address {
 				route := &wire.Route{Desc: desc, Leader: desc.Members[0].Replica, Term: 1}
-				report.Led = append(report.Led, &wire.PartitionStatus{Route: route, Leading: true, Healthy: true, SettingsVersion: 1})
+				report.Led = append(report.Led, &wire.PartitionStatus{Route: route, Leading: true, Healthy: true, SettingsVersion: c.loggedVersion(desc.Table)})
 			}
 		}
 		s.Report(time.Minute, report)
@@ -149,6 +151,14 @@ func (c *cluster) hearNodes(s *controller.Controller) {
 	if len(c.catalog) == 0 {
 		c.check(controller.Found(s, time.Minute, c.origin(), 3))
 	}
+}
+
+// loggedVersion is that of a table's first settings, since these nodes log no change but that it is closed.
+func (c *cluster) loggedVersion(table uint64) uint64 {
+	if record := new(wire.TableRecord); record.UnmarshalVT(c.catalog["table/"+keyspace.Format(table)]) == nil && record.Table.GetClosing() {
+		return record.Settings.Version
+	}
+	return 1
 }
 
 // commit also has the nodes keep the escrow.

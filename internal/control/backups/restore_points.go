@@ -140,6 +140,8 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	})
 	if err != nil && status.Code(err) != codes.NotFound {
 		return nil, err
+	} else if wanted.Latest && q.present.GetClosing() && shipped.Find(own.manifest, q.present.Id).GetEnding() == wire.ShippedTable_NOT_ENDED {
+		return nil, status.Errorf(codes.Unavailable, `the table %s is being deleted, and its last changes have yet to be shipped. "heatsink status" says what holds that up`, wanted.Table)
 	}
 	found, err := q.choose(func(line uint64) ([]*past, error) { return ps.others(ctx, q.own, line) })
 	if err != nil {

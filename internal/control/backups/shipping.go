@@ -50,13 +50,13 @@ type Shipper struct {
 	owedAfterMs uint64            // the manifest's elapsed time when the last round of all tables began
 	marked      uint64            // the latest round that a partition has told of, which a catalog that was lost doesn't know
 
-	mu      sync.Mutex
-	problem string    // of the last round
-	soundAt time.Time // when it was last known that nothing is behind but what the manifest shows
-	wanted  int       // tables whose recovery is on
-	urgent  map[uint64]bool
-	probes  map[*probe]bool
-	caught  map[uint64]caughtUp // by table
+	mu        sync.Mutex
+	problem   string    // of the last round
+	soundAt   time.Time // when it was last known that nothing is behind but what the manifest shows
+	wanted    int       // tables whose recovery is on
+	urgent    map[uint64]bool
+	probes    map[*probe]bool
+	deletions map[uint64]*deletion // by table. Only Run replaces it
 }
 
 // latestManifest is the last that this term has read or written, and when.
@@ -97,7 +97,7 @@ func (s *Shipper) Manifest() *wire.ShippingManifest {
 
 // NewShipper takes the time between rounds, a clock in Unix milliseconds, and what returns the nodes' clocks, or nil.
 func NewShipper(m *Manager, every time.Duration, date func() int64, clocks func() *wire.NodeClocks) *Shipper {
-	s := &Shipper{m: m, every: every, date: date, clocks: clocks, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}, probes: map[*probe]bool{}, caught: map[uint64]caughtUp{}}
+	s := &Shipper{m: m, every: every, date: date, clocks: clocks, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}, probes: map[*probe]bool{}}
 	if m.Pasts.shipper = s; m.store != nil {
 		s.store = shipped.In(m.store.Archive)
 	}
@@ -144,7 +144,7 @@ func (s *Shipper) Run(ctx context.Context) {
 		} else if err != nil {
 			next = s.every / 4
 		}
-		if ctx.Err() == nil {
+		if next = min(next, s.deletionsDue()); ctx.Err() == nil {
 			s.note(err)
 		}
 		// Each round writes the whole manifest, so with many tables it must not follow the last at once.
@@ -177,12 +177,22 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 	}); err != nil {
 		return false, err
 	}
+	endsUs, err := s.followDeletions(ctx, last, sources)
+	if err != nil {
+		return false, err
+	}
+	for id := range endsUs {
+		ended[id] = wire.ShippedTable_DELETED
+	}
 	s.mu.Lock()
 	urgent := s.urgent
 	s.wanted, s.urgent = len(sources), map[uint64]bool{}
 	s.mu.Unlock()
 	asked := slices.DeleteFunc(slices.Clone(sources), func(t controller.Source) bool {
 		entry := shipped.Find(last, t.ID)
+		if t.Deleting != "" {
+			return s.deletions[t.ID] == nil || endsUs[t.ID] != 0 || !t.Closed && !all
+		}
 		owed := all || urgent[t.ID] || !shipped.Restorable(entry) || shipped.OpenWindow(entry).ElapsedMs <= s.owedAfterMs
 		return len(t.Partitions) == 0 || !owed
 	})
@@ -203,7 +213,7 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 	} else if err != nil {
 		return false, err
 	}
-	return s.ship(ctx, last, sources, asked, endings, ended)
+	return s.ship(ctx, last, sources, asked, endings, ended, endsUs)
 }
 
 func (s *Shipper) begin(ctx context.Context, after uint64) (line, round uint64, err error) {
@@ -214,7 +224,7 @@ func (s *Shipper) begin(ctx context.Context, after uint64) (line, round uint64, 
 	return line, round, err
 }
 
-func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources, asked []controller.Source, endings []*wire.Table, ended map[uint64]wire.ShippedTable_Ending) (backlog bool, err error) {
+func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources, asked []controller.Source, endings []*wire.Table, ended map[uint64]wire.ShippedTable_Ending, endsUs map[uint64]uint64) (backlog bool, err error) {
 	line, number, err := s.begin(ctx, last.Round)
 	if err != nil {
 		return false, err
@@ -236,7 +246,7 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 		edit(r)
 	}
 	for id, why := range ended {
-		r.End(id, why, s.goneAfter(id))
+		r.End(id, why, s.goneAfter(endsUs[id]))
 	}
 	for _, t := range asked {
 		planned := make([]shipped.Partition, len(t.Partitions))
@@ -280,7 +290,7 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 			return nil
 		})
 	}
-	return r.Backlogged(), cmp.Or(trouble, err)
+	return r.Backlogged(), cmp.Or(trouble, err, s.letGo(ctx, slices.Collect(maps.Keys(endsUs))))
 }
 
 // cover asks for every hash of the round's tables. It returns why some have no answer.
@@ -482,5 +492,5 @@ func (s *Shipper) HeldUp() (problems []string) {
 			break
 		}
 	}
-	return slices.Concat(problems, s.audit.heldUp(), s.bases.heldUp())
+	return slices.Concat(problems, s.deletionsHeldUp(), s.audit.heldUp(), s.bases.heldUp())
 }

@@ -93,11 +93,9 @@ func (s *Shipper) probeNow(ctx context.Context, name string) (table, foundUs uin
 	return table, p.foundUs.Load()
 }
 
-// CatchUp waits a moment for a table's changes so far to be restorable, if it has recovery. It is for one that is about to be deleted.
+// CatchUp waits a moment for a table's changes so far to be restorable, if it has recovery. It is for one that is about to be deleted
+// below level.ClosingTables, where nothing can stop its writes first.
 func (s *Shipper) CatchUp(ctx context.Context, name string) {
-	s.mu.Lock()
-	maps.DeleteFunc(s.caught, func(_ uint64, c caughtUp) bool { return c.name == name }) // that deletion may have been refused
-	s.mu.Unlock()
 	if m := s.Manifest(); m != nil && !slices.ContainsFunc(m.Tables, func(t *wire.ShippedTable) bool { return t.Table.Name == name && shipped.OpenWindow(t).GetBases() > 0 }) {
 		return
 	}
@@ -111,24 +109,9 @@ func (s *Shipper) CatchUp(ctx context.Context, name string) {
 	wait.For(ctx, time.Duration(secondUs-foundUs)*time.Microsecond-firstPause) // which has passed since
 	window := func() *wire.RecoveryWindow { return shipped.OpenWindow(shipped.Find(s.Manifest(), table)) }
 	s.hurryUntil(ctx, table, func() bool { return window() == nil || window().GetToUs() >= secondUs })
-	if window().GetToUs() >= secondUs {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.caught[table] = caughtUp{name, int64(secondUs / 1e6)}
-	}
 }
 
-// caughtUp is the second that the latest CatchUp of a name has made restorable.
-type caughtUp struct {
-	name   string
-	second int64
-}
-
-// goneAfter takes a table whose history is being ended. Unless CatchUp came just before its deletion, all that is known is that it is gone by now.
-func (s *Shipper) goneAfter(table uint64) int64 {
-	nowS := cmp.Or(int64(s.clocks().GetLatestUs()/1e6), s.date()/1000)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	defer delete(s.caught, table)
-	return cmp.Or(s.caught[table].second, nowS)
+// goneAfter takes the end of a deleted table's history, if that has all its writes. Otherwise all that is known is that it is gone by now.
+func (s *Shipper) goneAfter(endUs uint64) int64 {
+	return cmp.Or(int64(endUs/1e6), int64(s.clocks().GetLatestUs()/1e6), s.date()/1000)
 }

@@ -13,6 +13,7 @@ import (
 	"heatsink/internal/backup/shipped"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/wait"
 )
 
@@ -110,13 +111,14 @@ func TestAnExportWaitsOutAShortLeadAndFailsInALongOne(t *testing.T) {
 func TestADeletedTablesTimelineSaysUntilWhenItMayHaveExisted(t *testing.T) {
 	for _, outage := range []time.Duration{0, 10 * minute} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newShippingCluster(t)
+			c := newShippingClusterAt(t, level.ClosingTables-1)
 			c.shipping(time.Minute, func(s *Shipper) {
 				time.Sleep(5 * minute)
 				s.CatchUp(t.Context(), "players") // for a deletion that is refused
 				c.agent.down.Store(outage > 0)
 				time.Sleep(outage + 10500*time.Millisecond)
 				s.CatchUp(t.Context(), "players")
+				time.Sleep(3 * time.Second) // in which it takes writes (D1029)
 				c.check(s.m.decide(t.Context(), func(state *controller.Controller, now time.Duration) error {
 					_, err := state.DeleteTable(now, c.origin().Call, "players")
 					return err
@@ -125,7 +127,7 @@ func TestADeletedTablesTimelineSaysUntilWhenItMayHaveExisted(t *testing.T) {
 				time.Sleep(2 * minute)
 				list, err := s.m.Pasts.ListTimelines(t.Context(), &wire.TimelinesRequest{OnlyOwn: true})
 				c.check(err)
-				if l := list.Timelines[0]; l.GoneAfterS < deleted || l.GoneAfterS > deleted+60 || (l.GoneAfterS > l.Windows[0].LastS) != (outage > 0) {
+				if l := list.Timelines[0]; l.GoneAfterS < deleted || l.GoneAfterS > deleted+60 || l.Windows[0].LastS >= deleted || (l.Windows[0].LastS < deleted-10) != (outage > 0) {
 					t.Errorf("after an outage of %v it was deleted in second %d, and its timeline is %v", outage, deleted, l)
 				}
 			})

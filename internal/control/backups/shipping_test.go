@@ -22,6 +22,7 @@ import (
 	"heatsink/internal/backup/shipped/shippedtest"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A shippingAgent has a change to ship for every order, which it says is large.
@@ -72,8 +73,10 @@ type shippingCluster struct {
 	controlWrongBy time.Duration
 }
 
-func newShippingCluster(t *testing.T) shippingCluster {
-	c := shippingCluster{cluster: newCluster(t), bucket: new(shippedtest.Memory)}
+func newShippingCluster(t *testing.T) shippingCluster { return newShippingClusterAt(t, level.Newest) }
+
+func newShippingClusterAt(t *testing.T, at level.Level) shippingCluster {
+	c := shippingCluster{cluster: newClusterAt(t, at), bucket: new(shippedtest.Memory)}
 	c.store = &Store{archive.In(c.bucket), "memory"}
 	c.agent = &shippingAgent{store: shipped.In(c.store.Archive)}
 	c.agents = c.agent

@@ -301,7 +301,7 @@ func (c *catchUp) take(now time.Duration, t *table, later *wire.Settings) {
 // resume carries on from a record that has been taken from the nodes. Nothing says which earlier ones other partitions still go by.
 func (c *catchUp) resume(now time.Duration, t *table) {
 	t.Table.Status, t.Table.TtlStopping, t.Lowered, t.loggedAt = wire.Table_UPDATING, true, true, 0
-	if t.Settings.Deleted {
+	if t.Settings.Deleted || t.Table.Closing {
 		t.Table.Status = wire.Table_DELETING
 	}
 	c.decisions.noteMissed(now)

@@ -417,7 +417,7 @@ func (ss *strays) adopt(now time.Duration, found *stray) {
 	ss.directories.publish(now, t, found.Directory.GetVersion()+1)
 	ss.earlier.assume(now, t.Table)
 	ss.catchUp.adopt(t)
-	if ss.catchUp.resume(now, t); ss.unfinished(found) && !t.Settings.Deleted {
+	if ss.catchUp.resume(now, t); ss.unfinished(found) && t.Table.Status != wire.Table_DELETING {
 		t.Table.Status, t.Table.TtlStopping, t.Lowered = wire.Table_CREATING, false, false
 	}
 	ss.nodes.resync(t.Directory.Hosts) // what they have reported of it was ignored

@@ -22,11 +22,12 @@ type Shipping struct {
 	record  *wire.ShippingRecord   // nil until a round has begun
 	endings map[uint64]*wire.Table // whose recovery has ended, until a manifest is known to list them
 
-	founding uint64
-	random   *rand.Rand
-	tables   *tableSet
-	levels   *Levels
-	out      *outbox
+	founding  uint64
+	random    *rand.Rand
+	tables    *tableSet
+	lifecycle *lifecycle
+	levels    *Levels
+	out       *outbox
 }
 
 // apply puts a change of the recovery period, if there is one, into a table's next description.
@@ -72,6 +73,8 @@ type Source struct {
 	ID, Version uint64
 	Table       *wire.Table       // nil if the caller has that version
 	Partitions  []SourcePartition // none if it can't be shipped yet
+	Deleting    string            // its name, if its deletion waits for LetGo
+	Closed      bool              // it then takes no more writes
 }
 
 // A SourcePartition is what is known of some hashes. Its generation is zero if they are only a part of what that had.
@@ -82,25 +85,48 @@ type SourcePartition struct {
 }
 
 // Sources returns the tables that are to be shipped, in no order. It takes the versions whose descriptions the caller has.
+// One that the catalog has yet to catch up with has only its ID: the store may know of later settings, or that it is gone.
 func (s *Shipping) Sources(described map[uint64]uint64) (sources []Source) {
 	for id, t := range s.tables.byID {
-		if t.Table.GetRecoveryDays() == 0 || t.Table.Status == wire.Table_DELETING {
+		switch {
+		case t.Table.GetRecoveryDays() == 0 || t.Table.Status == wire.Table_DELETING && !t.Table.Closing:
+			continue
+		case !t.current():
+			sources = append(sources, Source{ID: id})
 			continue
 		}
-		source := Source{ID: id, Version: t.Settings.Version, Partitions: s.Partitions(id)}
+		source := Source{ID: id, Version: t.Settings.Version, Partitions: s.Partitions(id), Closed: t.closed}
+		if t.Table.Closing {
+			source.Deleting = t.Table.Name
+		}
 		if described[id] != source.Version {
 			source.Table = s.tables.describe(t)
 			source.Table.GlobalIndexes = slices.DeleteFunc(source.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
+			if source.Table.Closing { // it is restored as it was before
+				source.Table.Status, source.Table.Closing = wire.Table_ACTIVE, false
+			}
 		}
 		sources = append(sources, source)
 	}
 	return sources
 }
 
-// Partitions returns a table's, in order, or none unless it takes requests.
+// LetGo takes a table whose deletion need wait no longer for its history. It may be repeated.
+func (s *Shipping) LetGo(id uint64) {
+	if t := s.tables.byID[id]; t != nil && t.Table.Closing && t.current() {
+		s.letGo(t, t.Table.CloneVT())
+	}
+}
+
+func (s *Shipping) letGo(t *table, meta *wire.Table) {
+	s.lifecycle.drop(t, meta)
+	s.out.jobsChanged = true
+}
+
+// Partitions returns a table's, in order, or none unless it can be shipped.
 func (s *Shipping) Partitions(id uint64) (partitions []SourcePartition) {
 	t := s.tables.byID[id]
-	if t == nil || !t.takesRequests() {
+	if t == nil || !t.takesRequests() && !t.Table.Closing {
 		return nil
 	}
 	for p := range t.all() {
@@ -116,7 +142,7 @@ func (s *Shipping) Partitions(id uint64) (partitions []SourcePartition) {
 // Ending says whether a table is surely to be shipped no more. An old copy of the catalog may have missed it, or that its recovery is on.
 func (s *Shipping) Ending(id uint64) wire.ShippedTable_Ending {
 	switch t := s.tables.byID[id]; {
-	case t == nil && (s.tables.deleted(id) || s.tables.checkAllKnown() == nil), t != nil && t.Table.Status == wire.Table_DELETING:
+	case t == nil && (s.tables.deleted(id) || s.tables.checkAllKnown() == nil), t != nil && t.Table.Status == wire.Table_DELETING && !t.Table.Closing:
 		return wire.ShippedTable_DELETED
 	case t != nil && t.current() && t.Table.GetRecoveryDays() == 0:
 		return wire.ShippedTable_TURNED_OFF

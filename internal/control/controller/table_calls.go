@@ -163,6 +163,12 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 		return nil, rejectionErr(update.Rejection)
 	}
 	meta := t.Table.CloneVT()
+	if meta.Closing && update.RecoveryDays != nil && *update.RecoveryDays == 0 {
+		meta.RecoveryDays = update.RecoveryDays
+		s.Shipping.letGo(t, meta)
+		t.markOrdered()
+		return s.tables.describe(t), nil
+	}
 	if n, set := update.SetTags[partitionsTag]; set && n != meta.Tags[partitionsTag] {
 		return nil, invalid("the tag %s can be set only when a table is created", partitionsTag)
 	}
@@ -217,8 +223,11 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 	}
 	if t.Table.Status != wire.Table_DELETING {
 		t.DeletedBy = call
-		s.Shipping.noteEnding(t)
-		s.lifecycle.beginDeleting(now, t)
+		if s.Shipping.noteEnding(t); t.Table.GetRecoveryDays() > 0 && t.takesRequests() && s.Levels.allows(level.ClosingTables) {
+			s.lifecycle.beginClosing(t)
+		} else {
+			s.lifecycle.beginDeleting(now, t)
+		}
 		t.markOrdered()
 	}
 	return s.tables.describe(t), nil

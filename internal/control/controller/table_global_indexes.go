@@ -94,7 +94,7 @@ func (gs *globalIndexes) advanceHidden(now time.Duration, hidden *table) (done b
 // wants reports whether the table's record has a future for a hidden table.
 func (t *table) wants(hidden *wire.Table) bool {
 	g := t.Table.GlobalIndex(hidden.IndexOf.Definition.Name)
-	return g.GetTable() == hidden.Id && g.Stage != wire.GlobalIndex_DROPPING && t.Table.Status != wire.Table_DELETING
+	return g.GetTable() == hidden.Id && g.Stage != wire.GlobalIndex_DROPPING && (t.Table.Status != wire.Table_DELETING || t.Table.Closing)
 }
 
 // disowned reports whether it is sure that nothing feeds a hidden table, or ever will.

@@ -167,10 +167,14 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 		return
 	}
 	// A deletion that the catalog has missed was still on its way when this one issued a later record. Nothing can undo it.
-	if t.doomed && t.Table.Status != wire.Table_DELETING && t.current() {
-		meta := t.Table.CloneVT()
-		meta.Status = wire.Table_DELETING
-		l.revise(t, meta)
+	if t.doomed && (t.Table.Status != wire.Table_DELETING || t.Table.Closing) && t.current() {
+		l.drop(t, t.Table.CloneVT())
+	}
+	if t.Table.Closing {
+		if !t.closed && l.arrived(now, t) {
+			t.closed, l.out.jobsChanged = true, true
+		}
+		return
 	}
 	if _, unsettled := l.unsettled[t]; unsettled && l.arrived(now, t) && !l.tables.awaitsIndexes(t) {
 		if t.Table.Status == wire.Table_DELETING {
@@ -196,8 +200,10 @@ func (l *lifecycle) arrived(now time.Duration, t *table) bool {
 			return false
 		}
 	case wire.Table_DELETING:
-		if step = l.delete; !t.current() { // no later record could undo it
+		if !t.current() { // no later record could undo it
 			return false
+		} else if !t.Table.Closing {
+			step = l.delete
 		}
 	}
 	for p := range t.all() {
@@ -367,12 +373,23 @@ func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, th
 // beginDeleting may be repeated.
 func (l *lifecycle) beginDeleting(now time.Duration, t *table) {
 	if was := t.Table.Status; was != wire.Table_DELETING {
-		meta := t.Table.CloneVT()
-		meta.Status = wire.Table_DELETING
-		if l.revise(t, meta); was == wire.Table_CREATING {
+		if l.drop(t, t.Table.CloneVT()); was == wire.Table_CREATING {
 			l.abandon(now, t)
 		}
 	}
+}
+
+// beginClosing is beginDeleting for a table whose history must first be shipped. Its partitions only stop taking writes, until drop.
+func (l *lifecycle) beginClosing(t *table) {
+	meta := t.Table.CloneVT()
+	meta.Status, meta.Closing = wire.Table_DELETING, true
+	l.revise(t, meta)
+}
+
+// drop has the partitions log the table's deletion. It takes over the description.
+func (l *lifecycle) drop(t *table, meta *wire.Table) {
+	meta.Status, meta.Closing = wire.Table_DELETING, false
+	l.revise(t, meta)
 }
 
 // abandon ends the deletion of a table that was still being created, if some partition may never have a leader to log it.

@@ -26,6 +26,7 @@ type table struct {
 	vouched      bool                     // while it is unsure: at least one has shown that
 	unseen       bool                     // it was read from the records, and no node has said that it holds any of it
 	doomed       bool                     // some partition has logged its deletion
+	closed       bool                     // while it is Closing: every partition has logged that
 	outcomesLost bool                     // while it is being deleted: some partition can't be asked whether its transactions have finished
 	loggedAt     time.Duration            // when all its partitions were first seen to have its settings, or zero
 	reservedAt   map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
@@ -83,7 +84,7 @@ func (t *table) load() (sum float32) {
 
 func (t *table) change() change {
 	return change{cursor: t.Changed, table: &wire.TableChange{
-		Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted, MapVersion: t.Table.MapVersion,
+		Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted || t.Table.Closing, MapVersion: t.Table.MapVersion,
 		Preparation: t.Table.Preparation.Digest(), GlobalIndexes: wire.IndexesDigest(t.Table.GlobalIndexes), Streams: t.Table.Streams.Digest(),
 	}}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -62,6 +63,9 @@ func invalid(format string, args ...any) error {
 // settings returns what the table's nodes must act on.
 func (p Policy) settings(t *wire.Table) *wire.Settings {
 	budgets, importer, expiresBy := p.budgets(t.Billing), wire.ImportFence(maps.Keys(t.Tags)), t.TtlAttribute
+	if t.Closing {
+		importer = xxhash.Sum64(t.Seed) | 1 // which no writer knows
+	}
 	if importer != 0 { // until then only its source says which items there are
 		expiresBy = ""
 	}
@@ -80,7 +84,7 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		TtlAttribute:  expiresBy,
 		Importer:      importer,
 		OpenedMs:      t.OpenedMs,
-		Deleted:       t.Status == wire.Table_DELETING,
+		Deleted:       t.Status == wire.Table_DELETING && !t.Closing,
 		History:       historySettings(t),
 		Restoring:     t.Restore != nil && t.Restore.Stage == wire.Restore_LOADING,
 	}

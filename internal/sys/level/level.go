@@ -72,6 +72,7 @@ const (
 	// Backups and restores.
 
 	// Deletions.
+	ClosingTables Level = 6 // a deletion waits for the table's history
 
 	// Imports.
 
@@ -166,6 +167,7 @@ var introduced = map[Level][]string{
 		"TimelinesRequest.line", "TimelineList.clusters", "Transfer.line", "Transfer.round",
 
 		// Deletions.
+		"Table.closing",
 
 		// Imports.
 	},
