@@ -112,6 +112,7 @@ wrong answers don't suffer from that. Latencies do.
 - [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions
 - [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete
 - [deletion-protection](deletion-protection.md): one check at control, and the ways in which the setting could be lost
+- [deleting-with-a-history](deleting-with-a-history.md): a table is closed, shipped and only then dropped, in place of a wait of 5 s
 - [items](items.md), [time-to-live](time-to-live.md)
 
 **Around it**

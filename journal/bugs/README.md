@@ -86,6 +86,10 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1036](d1036-items-that-share-a-line.md) | items that shared a line were all dropped, and counted as one | fixed |
 | [D1037](d1037-an-import-splices-two-versions.md) | an import spliced two versions of an object | fixed |
 | [D1038](d1038-export-checksums-in-hex.md) | an export's `.md5` files were in hex | fixed |
+| [D1027](d1027-a-deletion-during-a-round-loses-writes.md) | with 30,000 tables, a deleted table's last writes were lost | fixed |
+| [D1028](d1028-another-tables-partition-costs-a-deletion.md) | while one table had a partition down, deleting another lost its last changes | fixed |
+| [D1029](d1029-restore-all-leaves-out-a-live-table.md) | `restore-all` left out a table that still took writes | fixed |
+| [D1030](d1030-an-old-catalog-rewrites-settings.md) | an old catalog overwrote a deleted table's settings in the store | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
 

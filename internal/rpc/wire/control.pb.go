@@ -300,17 +300,18 @@ func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
 type Origin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`                              // a digest of the contents and the request ID; absent if the client gave none
-	SharedId      []byte                 `protobuf:"bytes,8,opt,name=shared_id,json=sharedId,proto3" json:"shared_id,omitempty"`  // the same without the access key, since a retry may be signed with that one's successor
-	Contents      []byte                 `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`                  // a digest of the access key, the target and the body; present if the ID can't be relied on
-	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`                              // the access key that is charged for it, if any is
-	Caller        string                 `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`                      // the access key that signed it
-	SignedMs      int64                  `protobuf:"varint,4,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"` // the date of the client's signature
-	Private       bool                   `protobuf:"varint,5,opt,name=private,proto3" json:"private,omitempty"`                   // nobody can have captured it
-	Call          uint64                 `protobuf:"fixed64,6,opt,name=call,proto3" json:"call,omitempty"`                        // the number that every try of one router's call repeats
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Id                []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`                                                          // a digest of the contents and the request ID; absent if the client gave none
+	SharedId          []byte                 `protobuf:"bytes,8,opt,name=shared_id,json=sharedId,proto3" json:"shared_id,omitempty"`                              // the same without the access key, since a retry may be signed with that one's successor
+	Contents          []byte                 `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`                                              // a digest of the access key, the target and the body; present if the ID can't be relied on
+	By                string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`                                                          // the access key that is charged for it, if any is
+	Caller            string                 `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`                                                  // the access key that signed it
+	CallerFingerprint uint64                 `protobuf:"fixed64,9,opt,name=caller_fingerprint,json=callerFingerprint,proto3" json:"caller_fingerprint,omitempty"` // since an ID can come again with another secret; release 0.5 sends none
+	SignedMs          int64                  `protobuf:"varint,4,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                             // the date of the client's signature
+	Private           bool                   `protobuf:"varint,5,opt,name=private,proto3" json:"private,omitempty"`                                               // nobody can have captured it
+	Call              uint64                 `protobuf:"fixed64,6,opt,name=call,proto3" json:"call,omitempty"`                                                    // the number that every try of one router's call repeats
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
@@ -376,6 +377,13 @@ func (x *Origin) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *Origin) GetCallerFingerprint() uint64 {
+	if x != nil {
+		return x.CallerFingerprint
+	}
+	return 0
 }
 
 func (x *Origin) GetSignedMs() int64 {
@@ -473,6 +481,7 @@ type Table struct {
 	Id                   uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
 	Seed                 []byte        `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
 	Status               Table_Status  `protobuf:"varint,10,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
+	Closing              bool          `protobuf:"varint,72,opt,name=closing,proto3" json:"closing,omitempty"`                         // it is DELETING, and its partitions are only closed to writes, until its history has been shipped
 	CreatedMs            int64         `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
 	ReadBudget           uint64        `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
 	WriteBudget          uint64        `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
@@ -646,6 +655,13 @@ func (x *Table) GetStatus() Table_Status {
 		return x.Status
 	}
 	return Table_CREATING
+}
+
+func (x *Table) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
 }
 
 func (x *Table) GetCreatedMs() int64 {
@@ -3823,18 +3839,19 @@ func (x *Restore) GetHasAllIds() bool {
 }
 
 type AccessKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Secret        string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	Tables        []string               `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"` // patterns of names, in which * matches anything
-	Read          bool                   `protobuf:"varint,4,opt,name=read,proto3" json:"read,omitempty"`    // items, and descriptions of tables
-	Write         bool                   `protobuf:"varint,5,opt,name=write,proto3" json:"write,omitempty"`  // items
-	Admin         bool                   `protobuf:"varint,6,opt,name=admin,proto3" json:"admin,omitempty"`  // tables; and with the pattern "*", the cluster and its keys
-	Comment       string                 `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
-	CreatedMs     int64                  `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	Limits        *Usage                 `protobuf:"bytes,80,opt,name=limits,proto3" json:"limits,omitempty"` // on all the tables that its patterns match; zero is no limit
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Secret         string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	Tables         []string               `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"` // patterns of names, in which * matches anything
+	Read           bool                   `protobuf:"varint,4,opt,name=read,proto3" json:"read,omitempty"`    // items, and descriptions of tables
+	Write          bool                   `protobuf:"varint,5,opt,name=write,proto3" json:"write,omitempty"`  // items
+	Admin          bool                   `protobuf:"varint,6,opt,name=admin,proto3" json:"admin,omitempty"`  // tables; and with the pattern "*", the cluster and its keys
+	Comment        string                 `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
+	CreatedMs      int64                  `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	Limits         *Usage                 `protobuf:"bytes,80,opt,name=limits,proto3" json:"limits,omitempty"`                                         // on all the tables that its patterns match; zero is no limit
+	SessionsEndedS int64                  `protobuf:"varint,9,opt,name=sessions_ended_s,json=sessionsEndedS,proto3" json:"sessions_ended_s,omitempty"` // its console sessions that would expire by this date have been ended
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccessKey) Reset() {
@@ -3928,6 +3945,13 @@ func (x *AccessKey) GetLimits() *Usage {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *AccessKey) GetSessionsEndedS() int64 {
+	if x != nil {
+		return x.SessionsEndedS
+	}
+	return 0
 }
 
 // Usage is what some tables take of the cluster.
@@ -5021,19 +5045,20 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\x1a\x0eshipping.proto\x1a\fstream.proto\x1a\rtraffic.proto\x1a\x0etransfer.proto\x1a\vusage.proto\"\xc4\x01\n" +
+	"node.proto\x1a\rrequest.proto\x1a\x0eshipping.proto\x1a\fstream.proto\x1a\rtraffic.proto\x1a\x0etransfer.proto\x1a\vusage.proto\"\xf3\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tshared_id\x18\b \x01(\fR\bsharedId\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06caller\x18\a \x01(\tR\x06caller\x12\x1b\n" +
+	"\x06caller\x18\a \x01(\tR\x06caller\x12-\n" +
+	"\x12caller_fingerprint\x18\t \x01(\x06R\x11callerFingerprint\x12\x1b\n" +
 	"\tsigned_ms\x18\x04 \x01(\x03R\bsignedMs\x12\x18\n" +
 	"\aprivate\x18\x05 \x01(\bR\aprivate\x12\x12\n" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x86\r\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xa0\r\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -5053,7 +5078,8 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x12\n" +
 	"\x04seed\x18\t \x01(\fR\x04seed\x121\n" +
 	"\x06status\x18\n" +
-	" \x01(\x0e2\x19.heatsink.v1.Table.StatusR\x06status\x12\x1d\n" +
+	" \x01(\x0e2\x19.heatsink.v1.Table.StatusR\x06status\x12\x18\n" +
+	"\aclosing\x18H \x01(\bR\aclosing\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\v \x01(\x03R\tcreatedMs\x12\x1f\n" +
 	"\vread_budget\x18\f \x01(\x04R\n" +
@@ -5400,7 +5426,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xf0\x01\n" +
+	"\x04DONE\x10\x02J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9a\x02\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
@@ -5411,7 +5437,8 @@ const file_control_proto_rawDesc = "" +
 	"\acomment\x18\a \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\b \x01(\x03R\tcreatedMs\x12*\n" +
-	"\x06limits\x18P \x01(\v2\x12.heatsink.v1.UsageR\x06limits\"W\n" +
+	"\x06limits\x18P \x01(\v2\x12.heatsink.v1.UsageR\x06limits\x12(\n" +
+	"\x10sessions_ended_s\x18\t \x01(\x03R\x0esessionsEndedS\"W\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x04R\x06tables\x12\x1e\n" +
 	"\n" +
@@ -5516,7 +5543,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18F \x01(\tR\x04node\x12\x10\n" +
 	"\x03via\x18G \x01(\tR\x03via\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xbd\x15\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xf8\x15\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12G\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x1c.heatsink.v1.MemberReportAck\x12D\n" +
@@ -5534,7 +5561,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05Watch\x12\x19.heatsink.v1.WatchRequest\x1a\x14.heatsink.v1.Changes\x12A\n" +
 	"\x0fCreateAccessKey\x12\x16.heatsink.v1.AccessKey\x1a\x16.heatsink.v1.AccessKey\x12@\n" +
 	"\x0eListAccessKeys\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.AccessKeyList\x12?\n" +
-	"\x0fRevokeAccessKey\x12\x18.heatsink.v1.AccessKeyId\x1a\x12.heatsink.v1.Empty\x12;\n" +
+	"\x0fRevokeAccessKey\x12\x18.heatsink.v1.AccessKeyId\x1a\x12.heatsink.v1.Empty\x129\n" +
+	"\vEndSessions\x12\x16.heatsink.v1.AccessKey\x1a\x12.heatsink.v1.Empty\x12;\n" +
 	"\fCreateBackup\x12\x16.heatsink.v1.NewBackup\x1a\x13.heatsink.v1.Backup\x12>\n" +
 	"\x0eDescribeBackup\x12\x17.heatsink.v1.BackupName\x1a\x13.heatsink.v1.Backup\x12G\n" +
 	"\vListBackups\x12\x1f.heatsink.v1.ListBackupsRequest\x1a\x17.heatsink.v1.BackupList\x12@\n" +
@@ -5786,76 +5814,78 @@ var file_control_proto_depIdxs = []int32{
 	46,  // 97: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
 	87,  // 98: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
 	48,  // 99: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	32,  // 100: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 101: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 102: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 103: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	44,  // 104: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	41,  // 105: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
-	39,  // 106: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
-	38,  // 107: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
-	88,  // 108: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
-	89,  // 109: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
-	90,  // 110: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	90,  // 111: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	90,  // 112: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	90,  // 113: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	87,  // 114: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	91,  // 115: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	92,  // 116: heatsink.v1.Control.DescribeUsage:input_type -> heatsink.v1.UsageRequest
-	93,  // 117: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	53,  // 118: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	54,  // 119: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	55,  // 120: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 121: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 122: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	55,  // 123: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	56,  // 124: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	57,  // 125: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	94,  // 126: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	95,  // 127: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
-	96,  // 128: heatsink.v1.Control.ReportUsage:output_type -> heatsink.v1.UsageReportAck
-	87,  // 129: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 130: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 131: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 132: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 133: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 134: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 135: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 136: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 137: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 138: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	46,  // 139: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	49,  // 140: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	87,  // 141: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	35,  // 142: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 143: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 144: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 145: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 146: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	42,  // 147: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
-	35,  // 148: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
-	76,  // 149: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
-	76,  // 150: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
-	97,  // 151: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
-	98,  // 152: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	99,  // 153: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	100, // 154: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	98,  // 155: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	50,  // 156: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	101, // 157: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	102, // 158: heatsink.v1.Control.DescribeUsage:output_type -> heatsink.v1.UsagePage
-	103, // 159: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	52,  // 160: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	87,  // 161: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	87,  // 162: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	87,  // 163: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 164: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	87,  // 165: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	87,  // 166: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	58,  // 167: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	126, // [126:168] is the sub-list for method output_type
-	84,  // [84:126] is the sub-list for method input_type
+	46,  // 100: heatsink.v1.Control.EndSessions:input_type -> heatsink.v1.AccessKey
+	32,  // 101: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 102: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 103: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 104: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	44,  // 105: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	41,  // 106: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
+	39,  // 107: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
+	38,  // 108: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
+	88,  // 109: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
+	89,  // 110: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
+	90,  // 111: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	90,  // 112: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	90,  // 113: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	90,  // 114: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	87,  // 115: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	91,  // 116: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	92,  // 117: heatsink.v1.Control.DescribeUsage:input_type -> heatsink.v1.UsageRequest
+	93,  // 118: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	53,  // 119: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	54,  // 120: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	55,  // 121: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 122: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 123: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	55,  // 124: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	56,  // 125: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	57,  // 126: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	94,  // 127: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	95,  // 128: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
+	96,  // 129: heatsink.v1.Control.ReportUsage:output_type -> heatsink.v1.UsageReportAck
+	87,  // 130: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 131: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 132: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 133: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 134: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 135: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 136: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 137: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 138: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 139: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	46,  // 140: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	49,  // 141: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	87,  // 142: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	87,  // 143: heatsink.v1.Control.EndSessions:output_type -> heatsink.v1.Empty
+	35,  // 144: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 145: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 146: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 147: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 148: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	42,  // 149: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
+	35,  // 150: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
+	76,  // 151: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
+	76,  // 152: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
+	97,  // 153: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
+	98,  // 154: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	99,  // 155: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	100, // 156: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	98,  // 157: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	50,  // 158: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	101, // 159: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	102, // 160: heatsink.v1.Control.DescribeUsage:output_type -> heatsink.v1.UsagePage
+	103, // 161: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	52,  // 162: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	87,  // 163: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	87,  // 164: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	87,  // 165: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 166: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	87,  // 167: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	87,  // 168: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	58,  // 169: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	127, // [127:170] is the sub-list for method output_type
+	84,  // [84:127] is the sub-list for method input_type
 	84,  // [84:84] is the sub-list for extension type_name
 	84,  // [84:84] is the sub-list for extension extendee
 	0,   // [0:84] is the sub-list for field type_name

@@ -28,6 +28,7 @@ func (m *Origin) CloneVT() *Origin {
 	r := new(Origin)
 	r.By = m.By
 	r.Caller = m.Caller
+	r.CallerFingerprint = m.CallerFingerprint
 	r.SignedMs = m.SignedMs
 	r.Private = m.Private
 	r.Call = m.Call
@@ -92,6 +93,7 @@ func (m *Table) CloneVT() *Table {
 	r.Streams = m.Streams.CloneVT()
 	r.Id = m.Id
 	r.Status = m.Status
+	r.Closing = m.Closing
 	r.CreatedMs = m.CreatedMs
 	r.ReadBudget = m.ReadBudget
 	r.WriteBudget = m.WriteBudget
@@ -1162,6 +1164,7 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.Comment = m.Comment
 	r.CreatedMs = m.CreatedMs
 	r.Limits = m.Limits.CloneVT()
+	r.SessionsEndedS = m.SessionsEndedS
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1543,6 +1546,9 @@ func (this *Origin) EqualVT(that *Origin) bool {
 	if string(this.SharedId) != string(that.SharedId) {
 		return false
 	}
+	if this.CallerFingerprint != that.CallerFingerprint {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1657,6 +1663,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if p, q := this.RecoveryDays, that.RecoveryDays; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Closing != that.Closing {
 		return false
 	}
 	if this.CreatedBy != that.CreatedBy {
@@ -3313,6 +3322,9 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 	if this.CreatedMs != that.CreatedMs {
 		return false
 	}
+	if this.SessionsEndedS != that.SessionsEndedS {
+		return false
+	}
 	if !this.Limits.EqualVT(that.Limits) {
 		return false
 	}
@@ -3893,6 +3905,12 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallerFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallerFingerprint))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.SharedId) > 0 {
 		i -= len(m.SharedId)
 		copy(dAtA[i:], m.SharedId)
@@ -4194,6 +4212,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Closing {
+		i--
+		if m.Closing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RecoveryDays != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecoveryDays))
@@ -7420,6 +7450,11 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.SessionsEndedS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionsEndedS))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.CreatedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedMs))
 		i--
@@ -8506,6 +8541,9 @@ func (m *Origin) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CallerFingerprint != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8613,6 +8651,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.RecoveryDays != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RecoveryDays))
+	}
+	if m.Closing {
+		n += 3
 	}
 	l = len(m.CreatedBy)
 	if l > 0 {
@@ -9866,6 +9907,9 @@ func (m *AccessKey) SizeVT() (n int) {
 	if m.CreatedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedMs))
 	}
+	if m.SessionsEndedS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionsEndedS))
+	}
 	if m.Limits != nil {
 		l = m.Limits.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -10520,6 +10564,16 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 				m.SharedId = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerFingerprint", wireType)
+			}
+			m.CallerFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallerFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11305,6 +11359,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecoveryDays = &v
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closing = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CreatedBy", wireType)
@@ -19433,6 +19507,25 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreatedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionsEndedS", wireType)
+			}
+			m.SessionsEndedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionsEndedS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
