@@ -19,10 +19,12 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 type s3Bucket struct {
@@ -96,11 +98,24 @@ func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b *s3Bucket) GetPart(ctx context.Context, name string, offset, size int64) ([]byte, error) {
-	part, err := b.GetVersionedPart(ctx, name, offset, size)
+	part, err := b.getPart(ctx, name, offset, size)
 	return part.Data, err
 }
 
 func (b *s3Bucket) GetVersionedPart(ctx context.Context, name string, offset, size int64) (Part, error) {
+	part, err := b.getPart(ctx, name, offset, size)
+	if n := int64(len(part.Data)); part.Size == untoldSize && n < size {
+		part.Size = offset + n
+	} else if part.Size == untoldSize {
+		return Part{}, fmt.Errorf("%s: the store gave a part without the whole size in its Content-Range", b.prefix+name)
+	}
+	return part, err
+}
+
+// untoldSize is that of a part whose answer lacks it.
+const untoldSize = -1
+
+func (b *s3Bucket) getPart(ctx context.Context, name string, offset, size int64) (Part, error) {
 	part, err := b.get(ctx, name, new(fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)))
 	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
 		return Part{}, nil
@@ -128,10 +143,11 @@ func (b *s3Bucket) get(ctx context.Context, name string, byteRange *string) (Par
 		return Part{Data: data}, b.checkEmpty(ctx, name)
 	}
 	part := Part{data, Version{cmp.Or(aws.ToString(out.ETag), aws.ToTime(out.LastModified).String()), int64(len(data))}}
-	if out.ContentRange != nil {
-		_, size, _ := strings.Cut(*out.ContentRange, "/")
+	response, _ := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response)
+	if out.ContentRange != nil || response != nil && response.StatusCode == http.StatusPartialContent {
+		_, size, _ := strings.Cut(aws.ToString(out.ContentRange), "/")
 		if part.Size, err = strconv.ParseInt(size, 10, 64); err != nil {
-			return Part{}, fmt.Errorf("%s: the store's Content-Range gives no size: %q", b.prefix+name, *out.ContentRange)
+			part.Size = untoldSize
 		}
 	}
 	return part, nil

@@ -72,3 +72,18 @@ func TestAnEndlessListOfOddNamesIsReadOnlyAsFarAsIsWanted(t *testing.T) {
 		t.Errorf("it has %v: %v", found, err)
 	}
 }
+
+func TestAPartIsRightThoughTheStoreIgnoresTheRangeOrDoesNotConfirmIt(t *testing.T) {
+	for status, body := range map[int]string{http.StatusOK: "abcde", http.StatusPartialContent: "bcd"} {
+		b, _ := stubStore(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			fmt.Fprint(w, body)
+		})
+		if data, err := b.GetPart(t.Context(), "a", 1, 3); string(data) != "bcd" || err != nil {
+			t.Errorf("a %d gives %q: %v", status, data, err)
+		}
+		if part, err := b.(Source).GetVersionedPart(t.Context(), "a", 1, 3); err == nil && part.Size != 5 {
+			t.Errorf("a %d is taken to show an object of %d bytes", status, part.Size)
+		}
+	}
+}
