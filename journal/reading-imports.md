@@ -33,3 +33,7 @@ Joined files repeat their header. After a byte order mark that is certain, and i
 **What can't be told:** an open quote that a later one happens to close, with the right number of fields, is valid CSV.
 
 **Cost.** A quoted record of several lines with the wrong number of fields now fails the import, where it was one error.
+
+## A mistake on the way
+
+The first version took an answer without `Content-Range` for the whole object, and cut the range out of it again. A stand-in that answers 206 without that header then made every restore call its files damaged. A script for D1029 showed it in its output, and passed all the same. Now the status decides, and an import fails if a full part doesn't say how large its object is.
