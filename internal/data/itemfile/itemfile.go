@@ -33,8 +33,8 @@ type ListedFile struct {
 	DataFileS3Key string `json:"dataFileS3Key"`
 }
 
-// MaxLine has room for an item of 400 KB, however much larger its JSON is.
-const MaxLine = 16 << 20
+// MaxLine has room for any item of 400 KB. The longest is a list of tiny numbers, whose 3 bytes each take about 140 as text.
+const MaxLine = 32 << 20
 
 // AsText drops a byte order mark, and turns the UTF-16 that one announces into UTF-8. It leaves other bytes as they are.
 func AsText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }

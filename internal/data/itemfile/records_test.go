@@ -127,3 +127,16 @@ func FuzzARowIsReadAsItWasWritten(f *testing.F) {
 		}
 	})
 }
+
+// H1103.
+func TestTheItemWithTheLongestTextIsReadAgain(t *testing.T) {
+	it, err := item.ParseItem([]byte(`{"id":{"S":"a"},"l":{"L":[` + strings.Repeat(`{"N":"1E-130"},`, 130_000) + `{"N":"1"}]}}`))
+	if err != nil || it.Validate() != nil {
+		t.Fatal(err, it.Validate())
+	}
+	read := 0
+	err = EachRecord(bytes.NewReader(AppendJSON(nil, Field{"Item", it})), func(int64, []byte) error { read++; return nil })
+	if read != 1 || err != nil {
+		t.Errorf("%d items were read: %v", read, err)
+	}
+}
