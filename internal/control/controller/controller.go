@@ -155,7 +155,8 @@ func newController(cfg Config) *Controller {
 	}
 	s.enlargements = &enlargements{byTable: map[*table]*enlargement{}, tables: s.tables, placement: s.placement, take: s.takeStep}
 	s.onDemand = &onDemand{old: map[*table]struct{}{}, policy: cfg.Policy, levels: s.Levels, tables: s.tables, lifecycle: s.lifecycle, reconsider: s.reconsider}
-	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
+	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, nodes: s.nodes, out: s.out, log: cfg.Log, accept: s.observeReported}
+	s.Losses.confirmations = s.confirmations
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, streams: s.streams, earlier: s.earlier, levels: s.Levels, out: s.out, log: cfg.Log}
 	s.Shipping = &Shipping{endings: map[uint64]*wire.Table{}, founding: cfg.Founding, random: cfg.Rand, tables: s.tables, lifecycle: s.lifecycle, levels: s.Levels, out: s.out}
 	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}

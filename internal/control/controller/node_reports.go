@@ -29,6 +29,11 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 	if s.nodes.warm(now) {
 		s.collectTombstones(now, report)
 	}
+	for _, status := range report.Led {
+		if t := s.tableOf(status); t != nil {
+			s.Losses.endIfOverruled(now, n, t, status.Route.Desc)
+		}
+	}
 	if report.Full {
 		s.Revocations.hear(n, report.Revocations)
 		s.Escrow.hear(now, n, report)
@@ -147,8 +152,7 @@ func (s *Controller) helpLeaderless(now time.Duration, n *node, status *wire.Par
 	p, _ := t.partitions.Get(desc.First) // the first piece of a split keeps the ID
 	newest := p.route.Desc
 	removed := newest.Generation > desc.Generation && newest.MemberOn(id.Store).GetReplica() != desc.MemberOn(id.Store).GetReplica()
-	// A replica takes control's word that nothing newer is known, so the other nodes must have had their say.
-	same, heardAll := newest.Id == desc.Id, s.nodes.warm(now) && !s.confirmations.awaitsOthers(t, id.Address)
+	same, heardAll := newest.Id == desc.Id, s.confirmations.heardOthers(now, t, id.Address)
 	if same && removed || newest.Replaces(desc) && heardAll {
 		s.nodes.tell(now, id.Address, collect(newest))
 		return

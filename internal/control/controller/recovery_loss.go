@@ -12,15 +12,16 @@ import (
 
 // Losses answers an operator who has lost disks.
 type Losses struct {
-	date        func() int64
-	tables      *tableSet
-	nodes       *nodeSet
-	partitions  *partitionMap
-	directories *directories
-	processes   *processSet
-	streams     *streams
-	lifecycle   *lifecycle
-	out         *outbox
+	date          func() int64
+	confirmations *confirmations
+	tables        *tableSet
+	nodes         *nodeSet
+	partitions    *partitionMap
+	directories   *directories
+	processes     *processSet
+	streams       *streams
+	lifecycle     *lifecycle
+	out           *outbox
 }
 
 // Assess names the tables that declaring a node lost would put at risk. A partition that is led

@@ -14,9 +14,6 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// salvageLeap puts a salvaged partition's generation above any that its lost disks can have reached unheard. Should one return, it finds itself removed.
-const salvageLeap = 1 << 20
-
 // approvals are the verdicts on the logs of the partitions that an operator has told control to salvage.
 type approvals map[*partition][]*wire.LogVerdict
 
@@ -168,7 +165,7 @@ func (s *Losses) salvage(now time.Duration, p *partition, approved approvals) er
 	lost, generation := s.lostAround(now, p, survivor.Store, approved)
 	neighbours, theirs := s.neighbours(now, p, survivor.Store, approved)
 	order := &wire.Salvage{
-		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: max(generation, theirs) + salvageLeap,
+		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: max(generation, theirs) + wire.SalvageLeap,
 		Slice: sliceOf(p), Neighbours: neighbours, Verdicts: approved[p],
 		Voters: []*wire.Identity{s.nodes.byAddress[survivor.Address].identity()}, DateMs: s.date(), Settings: p.table.Settings,
 	}
@@ -249,4 +246,15 @@ func (s *Losses) neighbours(now time.Duration, p *partition, store uint64, appro
 // sliceOf returns a partition's share of the budget. A placeholder has a part of its descriptor's.
 func sliceOf(p *partition) float64 {
 	return p.route.Desc.BudgetShare() * p.span.Share() / p.route.Desc.Range().Share()
+}
+
+// endIfOverruled deletes a leader that lost disks have elected since a salvage. It passes that on to its followers.
+// A leader reports only changes, so its node is asked for all again, until that one is gone.
+func (s *Losses) endIfOverruled(now time.Duration, n *node, t *table, led *wire.Descriptor) {
+	if p, _ := t.partitions.Get(led.First); p.route.Desc.Overrules(led) {
+		n.behind = true
+		if address := n.identity().Address; s.confirmations.heardOthers(now, t, address) {
+			s.nodes.tell(now, address, collect(p.route.Desc))
+		}
+	}
 }

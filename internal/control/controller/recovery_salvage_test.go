@@ -194,3 +194,23 @@ func TestASalvageFindsTheNewcomerOfAMoveThatEndedUnheard(t *testing.T) {
 		})
 	}
 }
+
+// D1000. The lost disks have returned with a piece of a split that the survivor never knew, and have elected a leader.
+func TestALeaderThatASalvageHasOverruledIsDeleted(t *testing.T) {
+	w := newWorld(t, 6)
+	w.activeTable("pool", 1)
+	g := w.groups[0]
+	piece := g.desc.CloneVT()
+	piece.Id, piece.First, piece.Generation = piece.Id+1, 1<<63, piece.Generation+1
+	lost := w.holders(g)[1]
+	g.amend().Generation += wire.SalvageLeap
+	w.run(2 * silence)
+	led := &wire.PartitionStatus{Route: &wire.Route{Desc: piece, Leader: piece.MemberOn(lost.id.Store).Replica, Term: 3}, Leading: true}
+	w.Report(w.clock, &wire.NodeReport{Node: lost.id, Zone: lost.zone, Led: []*wire.PartitionStatus{led}})
+	if !slices.ContainsFunc(w.commit(), func(c Command) bool { return c.Address == lost.id.Address && c.Op.GetCollect().EqualVT(g.desc) }) {
+		t.Error("its node isn't told of the salvaged partition")
+	}
+	if !w.nodes.byAddress[lost.id.Address].wantsFull(w.clock + resyncEvery) {
+		t.Error("were that order lost, nothing would repeat it")
+	}
+}

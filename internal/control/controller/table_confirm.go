@@ -26,6 +26,7 @@ func malformed(status *wire.PartitionStatus) bool {
 type confirmations struct {
 	held map[*table]map[claim]*wire.PartitionStatus // the latest of each, for as long as its question is out
 
+	nodes  *nodeSet
 	out    *outbox
 	log    *slog.Logger
 	accept func(time.Duration, *table, *wire.PartitionStatus)
@@ -132,12 +133,13 @@ func (c *confirmations) conclude(now time.Duration, reporter *node, t *table, ke
 	reporter.behind = true // if it was true, and only the question was lost, the node will say it again
 }
 
-// awaitsOthers reports whether a node other than this one may have told of a descriptor that the catalog doesn't have yet.
-func (c *confirmations) awaitsOthers(t *table, address string) bool {
+// heardOthers reports whether the catalog has every descriptor that a node other than this one has to tell of.
+// A replica takes control's word that nothing newer is known, so it must pass before one is told that it has been replaced.
+func (c *confirmations) heardOthers(now time.Duration, t *table, address string) bool {
 	for key := range c.held[t] {
 		if key.reporter != address {
-			return true
+			return false
 		}
 	}
-	return false
+	return c.nodes.warm(now)
 }

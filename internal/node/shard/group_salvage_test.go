@@ -538,3 +538,28 @@ func TestAPartitionIsSalvagedFromItsNewcomer(t *testing.T) {
 		})
 	}
 }
+
+// D1000. The survivor can't tell the lost disks of a piece that it never knew, so control does.
+func TestAnOverruledLeaderAndItsFollowerEndOnControlsWord(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.missSplit(1, loggedSplitAt)
+	st.kill("a")
+	st.kill("c")
+	st.resume("b")
+	st.salvage("b", "d", "e")
+	st.wantSettled(loggedSplitAt, "b", "d", "e")
+	st.resume("a")
+	st.resume("c")
+	st.run(10 * time.Second)
+	lost := []string{"a", "c"}
+	at := slices.IndexFunc(lost, func(name string) bool { return st.holder(name, loggedSplitAt).leads() })
+	if at < 0 {
+		t.Fatal("the lost disks have elected nobody, so this shows nothing")
+	}
+	st.orderAt(lost[at], &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: st.holder("b", loggedSplitAt).applied()}})
+	st.run(time.Second)
+	if st.holder("a", loggedSplitAt) != nil || st.holder("c", loggedSplitAt) != nil {
+		t.Error("they still hold the piece")
+	}
+	st.wantCount(loggedSplitAt, 1)
+}

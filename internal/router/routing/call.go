@@ -149,6 +149,9 @@ func (r *Router) route(c *call) {
 
 // answered takes a node's reply to a try.
 func (r *Router) answered(c *call, reply *wire.Reply) {
+	if reply.Status != wire.Reply_MISADDRESSED && c.table.routes.overrule(reply.Routes) {
+		reply = overruled
+	}
 	if timing := reply.Timing; timing != nil { // what the node doesn't account for is put down to the network
 		timing.Network = int64(r.now - c.at - timing.Total())
 	}

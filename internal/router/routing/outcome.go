@@ -13,6 +13,7 @@ var (
 	leaderless  = &wire.Reply{Status: wire.Reply_MISADDRESSED} // and it may wait no longer
 	tooSlow     = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: unreachable.RetryAfterMs}
 	unanswered  = &wire.Reply{Status: wire.Reply_UNKNOWN}
+	overruled   = &wire.Reply{Status: wire.Reply_UNKNOWN} // in place of whatever a replica says that a salvage has replaced
 	seen        = &wire.Reply{Status: wire.Reply_DONE}
 	noTable     = &wire.Reply{Status: wire.Reply_NO_TABLE}
 	hotKey      = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds())}

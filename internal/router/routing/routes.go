@@ -49,6 +49,21 @@ func (r *routes) isNews(route *wire.Route) bool {
 	return true
 }
 
+// overrule reports whether a reply's routes show that it comes from a replica which a salvage has replaced.
+// A replica adds its route to every reply, unless it is of the request's generation.
+func (r *routes) overrule(theirs []*wire.Route) bool {
+	for _, route := range theirs {
+		if desc := route.GetDesc(); desc != nil {
+			for _, ours := range r.Overlapping(desc.Range()) {
+				if ours.route.Desc.Overrules(desc) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // learn takes anybody's word for a route, if it is news.
 func (r *routes) learn(route *wire.Route) bool {
 	if !r.isNews(route) {

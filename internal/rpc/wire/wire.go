@@ -38,6 +38,17 @@ func (d *Descriptor) Replaces(old *Descriptor) bool {
 	return d.Id != old.Id && d.Generation > old.Generation && d.Range().Contains(old.First)
 }
 
+// SalvageLeap puts a salvaged partition's generation above any that its lost disks can have reached unheard.
+const SalvageLeap = 1 << 20
+
+// Overrules reports whether a salvage lies between this descriptor and an older one of some of its hashes.
+//
+// A leader that is merely behind needs a majority to confirm whatever it says. One that is overruled can have such a majority,
+// of lost disks that have returned, so nothing that it says counts. Those may have gone on, but not by half a leap.
+func (d *Descriptor) Overrules(old *Descriptor) bool {
+	return d.Generation > old.Generation && d.Generation-old.Generation >= SalvageLeap/2
+}
+
 // Member returns the member with this replica ID, or nil.
 func (d *Descriptor) Member(replica uint64) *Member {
 	for _, m := range d.GetMembers() {
