@@ -124,6 +124,7 @@ wrong answers don't suffer from that. Latencies do.
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
 - [escrow](escrow.md): a few nodes keep what no partition logs, so that an old catalog gets it back
 - [founding](founding.md): an operator founds a cluster, once, so that empty machines never pass for a new one
+- [cluster-identity](cluster-identity.md): nodes, routers and levels all go by the escrow's origin, so that two foundings never mix
 - [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
 - [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know

@@ -27,7 +27,7 @@ A trial with only that rule still denied four live tables on real processes: one
 | A flag on control, such as `--new` | It stays in the command line, and then says nothing (reasoned) |
 | A note in the secrets' folder | New machines get the copy that `init` wrote, which may be read-only (reasoned) |
 | `found` in a unit, hook or Job | It would run again beside emptied machines, and bring the bug back |
-| Found as soon as three nodes have reported | A running node with a past can report up to a second later. So the command waits until 3 s after control's election, as a catch-up does |
+| Found as soon as three nodes have reported | A running node with a past can report up to a second later. So the command waited until 3 s after control's election, as a catch-up does. It is 6 s since [D1002](bugs/d1002-found-beside-running-nodes.md) |
 | That wait for `dev` and the rigs too | It adds up to 3 s to each start. They know all their nodes, and say so with `--nodes`, which is also safer. So they run the command at every start, and need no record of whether it ended |
 | Merge two clusters after a mistake | Both may have given out one name. This is the code that was deleted |
 

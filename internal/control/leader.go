@@ -238,6 +238,7 @@ func (l *leader) run(commit func(context.Context, map[string][]byte) error, serv
 			l.metrics.commands.Add(float64(len(out.Commands)))
 		}
 		l.besidePlan(func(*controller.Controller, time.Duration) { l.lost = lost })
+		l.level.Join(out.Cluster)
 		_ = l.level.Raise(out.Level) // it is supported
 		l.sender.dispatch(out.Commands)
 		if out.JobsChanged {

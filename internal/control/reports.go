@@ -66,7 +66,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	if !admitted {
 		return &wire.NodeReportAck{WantFull: true, RefillsToBegin: true}, err // it may have lost its disk, so it must not call itself ready yet
 	}
-	ack.Level = uint32(s.level.Level())
+	ack.Level, ack.Cluster = uint32(s.level.Level()), s.level.Cluster()
 	s.time.hearNode(report, voters, ack)
 	s.metrics.reports.Inc()
 	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
@@ -85,7 +85,7 @@ func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (
 	if report.GetMember().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its sender")
 	}
-	answer := &wire.MemberReportAck{Level: uint32(s.level.Level())}
+	answer := &wire.MemberReportAck{Level: uint32(s.level.Level()), Cluster: s.level.Cluster()}
 	if s.tooOld(report.Member.Address, report.Member.Levels) {
 		return answer, nil
 	}

@@ -394,7 +394,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		return changes, nil
 	})
 	if err == nil {
-		changes.Level = uint32(s.level.Level()) // which that commit may have raised
+		changes.Level, changes.Cluster = uint32(s.level.Level()), s.level.Cluster() // which that commit may have raised
 	}
 	return changes, err
 }

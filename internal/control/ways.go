@@ -138,7 +138,7 @@ func (s *sender) admin(via, address string, ops []*wire.AdminOp) (*wire.AdminRes
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	return wire.NewNodeClient(conn).Admin(ctx, &wire.AdminRequest{Levels: client.LevelsAt(s.level.Level()), Ops: ops})
+	return wire.NewNodeClient(conn).Admin(ctx, &wire.AdminRequest{Levels: client.LevelsAt(s.level.Level()), Cluster: s.level.Cluster(), Ops: ops})
 }
 
 // A relayedConn has another control process make its calls to a node.

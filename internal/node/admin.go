@@ -31,6 +31,9 @@ func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminRe
 	if err := link.MayOrder(ctx, req.Ops); err != nil {
 		return nil, err
 	}
+	if err := n.level.CheckCluster(req.Cluster); err != nil {
+		return nil, err
+	}
 	if err := n.level.Meet(level.Level(req.Levels.GetCurrent()), level.Level(req.Levels.GetNewest())); err != nil {
 		return nil, err
 	}
@@ -162,7 +165,7 @@ func (n *node) report(control wire.ControlClient, full bool, directories map[uin
 }
 
 func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
-	if !n.level.Hear(ack.Level) {
+	if n.level.Join(ack.Cluster); !n.level.Hear(ack.Level) {
 		return
 	}
 	n.mesh.controlAnswered(ack.KeepWatching)

@@ -63,6 +63,7 @@ func (n *node) keepDeposits(more *wire.Deposits) *wire.AdminResult {
 		if !ok || more.ToStore != n.self.Store {
 			return nil, errors.New("the deposits are out of date, or are for another store")
 		}
+		n.level.Join(all.Cluster())
 		return all, nil
 	})
 }

@@ -91,7 +91,7 @@ func (l *line[T]) run(failed func(error)) {
 
 // connect sends what is queued, until the connection fails or the line moves to a better one.
 func (l *line[T]) connect() error {
-	hello := &wire.PeerBatch{Sender: l.node.self, Lineage: l.node.lineage, Dialled: int64(l.node.now())}
+	hello := &wire.PeerBatch{Sender: l.node.self, Lineage: l.node.lineage, Cluster: l.node.level.Cluster(), Dialled: int64(l.node.now())}
 	if c := l.offered.Swap(nil); c != nil && c.ctx.Err() == nil {
 		defer context.AfterFunc(l.ctx, func() { c.hangUp(nil) })()
 		defer c.hangUp(nil)
@@ -165,7 +165,7 @@ func (l *line[T]) send(c *connection, hello *wire.PeerBatch, leave func() bool) 
 	l.outbox.Wake() // in case it is time already
 	_ = l.outbox.Pump(l.loops, func(task *evloop.Task, queued []T) (gap time.Duration, err error) {
 		if len(queued) > 0 && write(task, batch, queued) == nil {
-			batch.Sender, batch.Lineage, batch.Dialled = nil, nil, 0
+			batch.Sender, batch.Lineage, batch.Cluster, batch.Dialled = nil, nil, 0, 0
 			gap = time.Duration(max(batch.GapNs, l.gap.Load()))
 		}
 		if leave() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
@@ -28,7 +29,7 @@ func newPair(t *testing.T) (low, high *bareNode) {
 	keys, ports := must(must(secrets.Init(t.TempDir(), "", "")).As(secrets.Node)), must(cluster.ClaimPorts())
 	t.Cleanup(ports.Release)
 	start := func(address string) *bareNode {
-		n := &bareNode{node: &node{self: &wire.Identity{Address: address, Boot: 1}, secrets: keys, started: time.Now(), life: t.Context()}}
+		n := &bareNode{node: &node{self: &wire.Identity{Address: address, Boot: 1}, secrets: keys, started: time.Now(), life: t.Context(), level: client.KeepLevel(nil)}}
 		n.mesh, n.workers = newMesh(n.node), []*worker{newWorker(n.node)}
 		n.loops = must(evloop.Start(1)) // only now, since the worker is never run
 		t.Cleanup(n.loops.Close)

@@ -58,8 +58,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newTrio(t *testing.T) *trio {
-	c := &trio{t: t, keys: must(must(secrets.Init(t.TempDir(), "", "")).As(secrets.Node)), marks: t.TempDir()}
+func newTrio(t *testing.T) *trio { return newTrioWith(t, must(secrets.Init(t.TempDir(), "", ""))) }
+
+func newTrioWith(t *testing.T, keys *secrets.Secrets) *trio {
+	c := &trio{t: t, keys: must(keys.As(secrets.Node)), marks: t.TempDir()}
 	ports := must(cluster.ClaimPorts())
 	t.Cleanup(ports.Release)
 	create := &wire.CreateReplica{

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -69,7 +70,8 @@ func (b *backend) watch(ctx context.Context) {
 		}
 		changes, err := b.poll(ctx, request)
 		if err == nil { // if this fails, the next report to control stops the router. It must serve nothing meanwhile
-			err = b.gate.MayJoin(level.Level(changes.Level))
+			at := level.Level(changes.Level)
+			err = cmp.Or(b.gate.MayJoin(at), b.gate.Follow(changes.Cluster, at))
 		}
 		if hurried = err == errKeyDoubted; hurried {
 			continue
@@ -85,7 +87,6 @@ func (b *backend) watch(ctx context.Context) {
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs, changes.AgreedMs) // before the keys, which let requests in
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		remembered.Hear(clock.Now(), changes.AgreedMs)
-		_ = b.gate.Raise(level.Level(changes.Level)) // if this build doesn't support that, its next report to control stops it
 		b.apply(changes)
 		b.hear(began, changes.Keys)
 		if b.outOfTouch.Swap(false) {

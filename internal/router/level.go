@@ -16,6 +16,6 @@ type levelled struct {
 
 func (n levelled) Admin(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 	request = request.CloneVT() // the same one may be on its way to other nodes
-	request.Levels = n.keeper.Report()
+	request.Levels, request.Cluster = n.keeper.Report(), n.keeper.Cluster()
 	return n.Network.Admin(ctx, address, request)
 }

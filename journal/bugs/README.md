@@ -482,6 +482,14 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D1026](d1026-a-token-returns-another-clusters-export.md) | a `ClientToken` returned another cluster's export or import, and nothing was done | fixed |
 | [D1240](d1240-a-copy-deletes-the-originals-backup.md) | deleting a `FAILED` backup in a copy of a cluster deleted the original's | fixed |
 | [D1241](d1241-a-restore-of-nothing-succeeds.md) | `restore-all` of an empty set succeeded | fixed |
+**Found in 0.5**
+
+| | what happened | state |
+|---|---|---|
+| [D1000](d1000-lost-disks-serve-after-a-salvage.md) | lost nodes that returned after a salvage served stale reads, and took writes that vanished | fixed |
+| [D1280](d1280-a-router-finishes-another-clusters-upgrade.md) | a router that ran on through a mistaken `found` could finish the first cluster's upgrade | fixed |
+| [D1001](d1001-a-second-cluster-takes-in-the-firsts-nodes.md) | after a mistaken `found`, the second cluster took in the first one's nodes, and the runbook then emptied them | fixed |
+| [D1002](d1002-found-beside-running-nodes.md) | `found` founded a second cluster beside running nodes that had data | fixed |
 
 **Tools**
 

@@ -20,7 +20,7 @@ import (
 type Found struct {
 	Secrets string   `help:"The folder that \"heatsink init\" wrote, or the operator's part of it." required:"" placeholder:"DIR"`
 	Control []string `help:"The advertised addresses of all control processes." required:"" placeholder:"HOST:PORT"`
-	Nodes   uint32   `help:"How many nodes you have started: wait for them all. By default it waits for three, and gives any others 3 s." placeholder:"N" env:"-"`
+	Nodes   uint32   `help:"How many nodes you have started: wait for them all. By default it waits for three, and gives any others 6 s." placeholder:"N" env:"-"`
 }
 
 // Help is shown by --help.

@@ -71,7 +71,7 @@ func Dial(addresses []string, config *tls.Config) (*Client, error) {
 	f.complaints.Interval = 10 * time.Second
 	f.favourite.Store(rand.Int32N(int32(len(addresses))))
 	for _, address := range addresses {
-		conn, err := link.Dial(address, link.To(address, config))
+		conn, err := link.Dial(address, link.To(address, config), link.GivingUpDeadConnections())
 		if err != nil {
 			return nil, errors.Join(err, f.Close())
 		}

@@ -60,6 +60,11 @@ func (k *LevelKeeper) Hear(l uint32) bool {
 	return k.goesOn(cmp.Or(k.MayJoin(level.Level(l)), k.Raise(level.Level(l))))
 }
 
+// Follow is Hear for a router or a control process, which belongs to whichever cluster control serves.
+func (k *LevelKeeper) Follow(cluster uint64, l uint32) bool {
+	return k.goesOn(cmp.Or(k.MayJoin(level.Level(l)), k.Gate.Follow(cluster, level.Level(l))))
+}
+
 // HearMember takes the levels in a member's report to control, and reports whether control may go on.
 func (k *LevelKeeper) HearMember(address string, theirs *wire.Levels) bool {
 	err := k.MayJoin(level.Level(theirs.GetCurrent()))

@@ -49,6 +49,7 @@ func (r Reporter) Run(ctx context.Context, control wire.ControlClient) {
 
 func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	report := &wire.MemberReport{Member: &wire.Process{Role: r.Role, Address: r.Address, Version: version.String(), Levels: r.Level.Report()}}
+	report.Cluster = r.Level.Cluster()
 	if err := r.Ready(); err != nil {
 		report.Member.Waiting = err.Error()
 	}
@@ -74,7 +75,7 @@ func (r Reporter) send(ctx context.Context, control wire.ControlClient, timeout 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answer, err := control.ReportMember(ctx, report) // control notices the silence
-	r.Level.Hear(answer.GetLevel())
+	r.Level.Follow(answer.GetCluster(), answer.GetLevel())
 	if err == nil && r.StandAside != nil {
 		r.StandAside(answer.StandAside)
 	}

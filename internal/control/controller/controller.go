@@ -181,7 +181,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.strays = &strays{
 		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},
-		tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, earlier: s.earlier, roll: s.roll, catchUp: s.catchUp, out: s.out, log: cfg.Log,
+		tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, earlier: s.earlier, roll: s.roll, strangers: s.Escrow.strangers, catchUp: s.catchUp, out: s.out, log: cfg.Log,
 	}
 	s.indexes = &globalIndexes{
 		pending: map[*table]struct{}{}, due: map[*table]struct{}{}, policy: cfg.Policy, random: cfg.Rand, date: s.date,
@@ -201,14 +201,15 @@ func newController(cfg Config) *Controller {
 type Output struct {
 	Plan *Plan // nil unless one is due, and the owner makes them
 	Work
-	Level level.Level // the cluster's, of which others may be told once the records are committed
+	Level   level.Level // the cluster's, of which others may be told once the records are committed
+	Cluster uint64      // likewise: see level.Gate.Cluster
 }
 
 // Flush does what earlier calls have left, and whatever is due.
 func (s *Controller) Flush(now time.Duration) Output {
 	if first := s.firstPlan; first.make != nil {
 		s.firstPlan = Plan{}
-		return Output{Plan: &first, Level: s.Levels.current, Work: s.out.take()}
+		return Output{Plan: &first, Level: s.Levels.current, Cluster: s.Escrow.record.Origin, Work: s.out.take()}
 	}
 	var plan *Plan
 	if now >= s.nextReview {
@@ -232,7 +233,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 	s.indexes.flush(now)
 	s.decisions.flush(now)
 	s.Escrow.flush(now)
-	return Output{Plan: plan, Level: s.Levels.current, Work: s.out.take()}
+	return Output{Plan: plan, Level: s.Levels.current, Cluster: s.Escrow.record.Origin, Work: s.out.take()}
 }
 
 // review returns the plan that is to follow it, if any.

@@ -110,7 +110,7 @@ func foundWithNoLevel(t *testing.T, meanwhile func(*world)) *world {
 	}
 	w.failOver()
 	meanwhile(w)
-	wantCode(t, "founding", w.found(0), codes.OK)
+	wantCode(t, "founding", w.found(3), codes.OK)
 	for _, h := range w.hosts { // between two of the controller's reviews
 		w.Report(w.clock, &wire.NodeReport{Node: h.id, Levels: levels(0, level.Newest)})
 	}
@@ -201,6 +201,18 @@ func TestACatalogOfALaterReleaseIsRefused(t *testing.T) {
 	for key, value := range map[string][]byte{levelKey: later, "streams/1": nil} {
 		if err := (&upgrade{records: map[string][]byte{key: value}}).open(); !errors.Is(err, level.ErrUnknown) {
 			t.Errorf("%s: %v", key, err)
+		}
+	}
+}
+
+// A router has run on through a second founding, and taken that cluster's level.
+func TestAnotherClustersRouterFinishesNoUpgrade(t *testing.T) {
+	u, after := newUpgrade(t), levels(older, level.Newest)
+	u.hear(levels(older, older), levels(older, older), levels(older, older))
+	for range 5 {
+		u.ReportMember(u.now, &wire.MemberReport{Member: &wire.Process{Address: "router-0", Levels: levels(level.Newest, level.Newest)}, Cluster: 1})
+		if got := u.hear(after, after, after); got != older {
+			t.Fatalf("it went to level %d", got)
 		}
 	}
 }

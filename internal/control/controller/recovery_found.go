@@ -60,6 +60,10 @@ var (
 	errForeign   = status.Error(codes.FailedPrecondition, `this node belongs to another cluster with the same secrets, so "heatsink found" has been run twice. Its data is untouched: see docs/runbooks/old-catalog.md`)
 )
 
+// foundAfter is how long after its election control may be yet to hear from a node that is running. If control's machines
+// have just returned, that takes the end of the node's dial or of its dead connection (client.Dial), a pause, and a report.
+const foundAfter = 2 * silence
+
 // Found begins a new cluster. It is Unavailable until three nodes have reported, and any other that is running has had time to show a past.
 // An operator who says how many nodes there are, as all, need not wait for that time. A repeat of the call that succeeded succeeds too.
 func Found(s *Controller, now time.Duration, origin *wire.Origin, all int) error {
@@ -93,7 +97,7 @@ func (e *Escrow) checkNew(now time.Duration, all int) error {
 		return status.Error(codes.FailedPrecondition, "a node has been in a cluster before, and nothing was changed. To recover that cluster, start its other nodes. To begin a new one, empty the folders of control and of every node")
 	case up < needed:
 		return status.Errorf(codes.Unavailable, "%d of %d nodes have reported", up, needed)
-	case all == 0 && (now < silence || e.strangers.awaited(now)):
+	case all == 0 && (now < foundAfter || e.strangers.awaited(now)):
 		return status.Error(codes.Unavailable, "any other node that is running has yet to report")
 	}
 	return nil
@@ -132,9 +136,11 @@ func (ss strangers) foreign() (addresses []string) {
 //
 // A node joins only by a full report, which shows whose escrow it holds. One from another cluster is left untouched, so that a
 // mistaken founding can be undone. Two clusters are never merged, since both may have given out one table's name.
+// So a node counts as known only once the catalog has a run of it. That a table's descriptor names its store says nothing of its cluster.
 func (e *Escrow) Admit(now time.Duration, report *wire.NodeReport) (admitted bool, _ error) {
 	id, was := report.Node, e.strangers[report.Node.Address]
-	known := e.nodes.byAddress[id.Address].identity().GetStore() == id.Store
+	recorded := e.nodes.byAddress[id.Address].identity()
+	known := recorded.GetStore() == id.Store && recorded.GetBoot() != 0
 	foreign := was.foreign && was.store == id.Store
 	if report.Full && !known {
 		parts, _ := e.open(report.Deposits)
@@ -154,7 +160,8 @@ func (e *Escrow) Admit(now time.Duration, report *wire.NodeReport) (admitted boo
 }
 
 // isForeign reports whether a node's deposits are of another escrow. Every node holds the part that names the nodes.
+// An empty catalog takes the first origin that it is shown. One that has been founded is about to draw its own.
 func (e *Escrow) isForeign(parts [escrowParts]*opened) bool {
 	nodes := parts[wire.Deposit_NODES]
-	return nodes != nil && e.record.Origin != 0 && nodes.origin != e.record.Origin
+	return nodes != nil && (e.record.Origin != 0 || e.caughtUp) && nodes.origin != e.record.Origin
 }

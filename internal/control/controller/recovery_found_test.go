@@ -18,7 +18,7 @@ func (w *world) emptyBeside(newNodes int) (veterans []*host) {
 	setDown(true, veterans...)
 	w.goBack(map[string][]byte{})
 	w.join(newNodes)
-	w.run(silence)
+	w.run(foundAfter)
 	return veterans
 }
 
@@ -71,7 +71,7 @@ func TestANewClusterServesOnlyOnceItIsFounded(t *testing.T) {
 	w.goBack(map[string][]byte{}) // the nodes must not seem to have a past
 	w.run(time.Second)
 	wantCode(t, "before other nodes can have reported", w.found(0), codes.Unavailable)
-	w.run(silence)
+	w.run(foundAfter)
 	wantCode(t, "without the fourth node", w.found(4), codes.Unavailable)
 	wantCode(t, "founding", w.found(0), codes.OK)
 	w.wantRoutersToGet("first")
@@ -280,6 +280,53 @@ func TestAMistakenFoundingLeavesTheOtherNodesUntouched(t *testing.T) {
 	w.run(2 * silence)
 	w.wantSameTable(was)
 	w.wantRoutersToGet("first", "earlier")
+}
+
+// D1002. Its last try at control's machines, while they were away, has yet to time out.
+func TestAFoundingWaitsForANodeThatIsStillDialling(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	veterans := slices.Clone(w.hosts)
+	setDown(true, veterans...)
+	w.goBack(map[string][]byte{})
+	w.join(3)
+	w.run(4500*time.Millisecond - w.clock)
+	wantCode(t, "founding", w.found(0), codes.Unavailable)
+	setDown(false, veterans...)
+	w.run(foundAfter)
+	w.wantFoundingRefused()
+}
+
+// D1001. A node of the second cluster holds a replica of the first one's table, whose descriptor names that one's nodes.
+func TestAnotherClustersTableLetsNoneOfItsNodesIn(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		w := newWorld(t, 6)
+		w.activeTable("players", 1)
+		g := w.groups[0]
+		directory := w.holders(g)[0].directories[g.desc.Table]
+		veterans := w.emptyBeside(3)
+		wantCode(t, "founding", w.found(0), codes.OK)
+		setDown(away, veterans...)
+		w.run(2 * silence)
+		refilled, m := w.hosts[len(veterans)], g.amend().Members[2]
+		m.Store, m.Address = refilled.id.Store, refilled.id.Address
+		g.created[m.Address], refilled.directories[g.desc.Table], refilled.full = true, directory, true
+		w.run(2 * silence)
+		if !away {
+			w.wantWaiting("leave it alone")
+		}
+		_, _ = w.BeginMapRebuild(w.clock, "players")
+		w.run(2 * silence)
+		if adopted := w.tables.byName["players"] != nil; adopted != away { // nothing shows whose it is while they are away
+			t.Errorf("away: %v, adopted: %v", away, adopted)
+		}
+		setDown(false, veterans...)
+		for _, then := range []func(){func() { w.goBack(maps.Clone(w.catalog)) }, func() {}} {
+			w.run(time.Minute)
+			w.wantWaiting("turns away n0, n1, n2, n3, n4, n5")
+			then()
+		}
+	}
 }
 
 // Release 0.4 joined escrows, and a node that was down meanwhile holds the other one.

@@ -65,10 +65,10 @@ func (r *rollCall) hearOfOthers(now time.Duration, from *node, addresses []strin
 	}
 }
 
-// hearOfMembers takes a descriptor that is newer than the catalog's.
+// hearOfMembers takes a descriptor that is newer than the catalog's. It records no run, since that would let the node in: see [Escrow.Admit].
 func (r *rollCall) hearOfMembers(now time.Duration, desc *wire.Descriptor) {
 	for _, m := range desc.Members {
-		if n := r.nodes.introduce(now, &wire.Identity{Address: m.Address, Store: m.Store, Boot: m.Boot}); n != nil {
+		if n := r.nodes.introduce(now, &wire.Identity{Address: m.Address, Store: m.Store}); n != nil {
 			r.excuse(n)
 		}
 	}

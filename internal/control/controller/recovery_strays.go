@@ -36,6 +36,7 @@ type strays struct {
 	directories *directories
 	earlier     *earlierWrites
 	roll        *rollCall
+	strangers   strangers
 	catchUp     *catchUp
 	out         *outbox
 	log         *slog.Logger
@@ -182,11 +183,23 @@ func (ss *strays) flush(now time.Duration) {
 		}
 		delete(ss.adopting, s)
 		ss.displace(s)
-		if s.ready = s.Believed && s.meta != nil && s.whole(); s.ready && ss.tables.byName[s.meta.Name] == nil && !ss.mayBeUnfinished(now, s) {
+		if s.ready = s.Believed && s.meta != nil && s.whole() && !ss.foreign(s); s.ready && ss.tables.byName[s.meta.Name] == nil && !ss.mayBeUnfinished(now, s) {
 			ss.forget(s)
 			ss.adopt(now, s)
 		}
 	}
+}
+
+// foreign reports whether the stray is another cluster's. That one's leaders refill a node that has been emptied, until it joins this one.
+func (ss *strays) foreign(s *stray) bool {
+	for _, status := range newest(s.replicas()).Overlapping(keyspace.All) {
+		for _, m := range status.Route.Desc.Members {
+			if other := ss.strangers[m.Address]; other.foreign && other.store == m.Store {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // displace frees the name of a stray that is later than the catalog's table of that name, unless that one serves.
@@ -346,7 +359,7 @@ func (ss *strays) mayDiscard(s *stray) bool {
 		n := ss.nodes.byAddress[address]
 		return n != nil && !ss.nodes.isLost(n) && !s.heardFrom(address)
 	}
-	return ss.roll.sure && !slices.ContainsFunc(s.hosts, away) && !(s.whole() && (s.Believed || s.meta.DeletionProtection))
+	return ss.roll.sure && !ss.foreign(s) && !slices.ContainsFunc(s.hosts, away) && !(s.whole() && (s.Believed || s.meta.DeletionProtection))
 }
 
 // checkAllKnown returns an error while the catalog may lack tables that it will find.
@@ -378,6 +391,8 @@ func (ss *strays) checkFree(name string) error {
 func (ss *strays) explain(s *stray) string {
 	what := fmt.Sprintf("nodes hold a table named %s that the catalog had missed. ", s.meta.Name)
 	switch {
+	case ss.foreign(s):
+		return what + "It belongs to the cluster whose nodes are turned away, so leave it alone"
 	case s.meta.Hidden():
 		return what + "It is a global index, and is taken back or dropped with its table"
 	case ss.tables.byName[s.meta.Name] != nil:

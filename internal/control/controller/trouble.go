@@ -18,6 +18,9 @@ func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) 
 	for _, address := range report.BadLinks {
 		s.nodes.placement.SetBadLink(address, now)
 	}
+	if report.Cluster != 0 && report.Cluster != s.Escrow.record.Origin { // another cluster's level must not become this one's
+		report.Member.Levels = &wire.Levels{Newest: report.Member.Levels.GetNewest()}
+	}
 	standAside = s.processes.heard(now, report)
 	s.history.add(report.Traffic)
 	for _, part := range report.Traffic.GetTables() {

@@ -33,6 +33,9 @@ const (
 	// silence quickly sends pings of its own.
 	keepaliveEvery   = 30 * time.Second
 	keepaliveTimeout = 20 * time.Second
+
+	// deadAfter allows four resends, of which the last comes after 3 s.
+	deadAfter = 5 * time.Second
 )
 
 // reconnect paces Dial's attempts: a restarted process is found within a second.
@@ -62,6 +65,13 @@ func newServer(creds credentials.TransportCredentials, more ...grpc.ServerOption
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveEvery / 2}),
 	}, more...)...)
+}
+
+// GivingUpDeadConnections has Dial replace a connection whose packets go unacknowledged for deadAfter. TCP would go on resending
+// them at ever longer gaps, so a machine that has returned from a power cut could go uncalled for over ten seconds.
+// A process that is only paused or busy keeps its connections, since its kernel answers. It works only on Linux.
+func GivingUpDeadConnections() grpc.DialOption {
+	return grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveEvery, Timeout: deadAfter}) // gRPC makes that TCP_USER_TIMEOUT too
 }
 
 // Dial returns a client for unary calls. It connects on first use, and again

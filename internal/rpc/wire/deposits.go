@@ -34,6 +34,16 @@ func (d *Deposits) With(more *Deposits) (_ *Deposits, ok bool) {
 	return &Deposits{Parts: all, RenewedIn: cmp.Or(more.RenewedIn, d.GetRenewedIn())}, true
 }
 
+// Cluster returns the origin of the part that every node holds, or zero. It accepts nil.
+func (d *Deposits) Cluster() uint64 {
+	for _, part := range d.GetParts() {
+		if part.Part == Deposit_NODES {
+			return part.Origin
+		}
+	}
+	return 0
+}
+
 // ProvesDeposits reports whether a full report's deposits are known to be the latest that its node has ever synced.
 // The runs of an incarnation have consecutive boot IDs (package incarnation).
 func (r *NodeReport) ProvesDeposits() bool {

@@ -505,9 +505,10 @@ func (x *Lineage) GetOrigins() []uint64 {
 // Pings have a stream to themselves, which runs one way. Messages run both ways on the stream that the node with the lower address dialled.
 type PeerBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        *Identity              `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`    // in the first batch
-	Dialled       int64                  `protobuf:"varint,3,opt,name=dialled,proto3" json:"dialled,omitempty"` // likewise: when the sender took the stream up, on its own clock, so that a later stream can silence an earlier
-	Lineage       *Lineage               `protobuf:"bytes,20,opt,name=lineage,proto3" json:"lineage,omitempty"` // likewise
+	Sender        *Identity              `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`       // in the first batch
+	Dialled       int64                  `protobuf:"varint,3,opt,name=dialled,proto3" json:"dialled,omitempty"`    // likewise: when the sender took the stream up, on its own clock, so that a later stream can silence an earlier
+	Lineage       *Lineage               `protobuf:"bytes,20,opt,name=lineage,proto3" json:"lineage,omitempty"`    // likewise
+	Cluster       uint64                 `protobuf:"fixed64,128,opt,name=cluster,proto3" json:"cluster,omitempty"` // likewise: the sender's, or zero. See level.Gate.Cluster
 	Ping          *Ping                  `protobuf:"bytes,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	Messages      []*PeerMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	GapNs         int64                  `protobuf:"varint,5,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"` // the sender is congested, and asks for this long between small batches
@@ -565,6 +566,13 @@ func (x *PeerBatch) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *PeerBatch) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
 }
 
 func (x *PeerBatch) GetPing() *Ping {
@@ -1674,7 +1682,8 @@ type AdminRequest struct {
 	Ops            []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
 	ListNodes      bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
 	DescribeHealth bool                   `protobuf:"varint,430,opt,name=describe_health,json=describeHealth,proto3" json:"describe_health,omitempty"`
-	Levels         *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
+	Levels         *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"`     // the caller's
+	Cluster        uint64                 `protobuf:"fixed64,128,opt,name=cluster,proto3" json:"cluster,omitempty"` // likewise, or zero: see level.Gate.Cluster
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1735,6 +1744,13 @@ func (x *AdminRequest) GetLevels() *Levels {
 		return x.Levels
 	}
 	return nil
+}
+
+func (x *AdminRequest) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
 }
 
 type AdminResponse struct {
@@ -3623,6 +3639,7 @@ func (x *NodeReport) GetPeersUp() uint32 {
 
 type NodeReportAck struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
+	Cluster          uint64                 `protobuf:"fixed64,128,opt,name=cluster,proto3" json:"cluster,omitempty"`                                     // that has let the node in, or zero: see level.Gate.Cluster
 	Level            uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                                          // the cluster's
 	RefillsToBegin   bool                   `protobuf:"varint,92,opt,name=refills_to_begin,json=refillsToBegin,proto3" json:"refills_to_begin,omitempty"` // its store has just taken the place of another, and some partition has yet to begin replacing what that held
 	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"`                                 // every partition that names the node has been healthy since it began to ask
@@ -3671,6 +3688,13 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *NodeReportAck) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -4185,11 +4209,12 @@ const file_node_proto_rawDesc = "" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"first_boot\x18\x01 \x01(\x06R\tfirstBoot\x12\x18\n" +
-	"\aorigins\x18\x02 \x03(\x06R\aorigins\"\x8c\x02\n" +
+	"\aorigins\x18\x02 \x03(\x06R\aorigins\"\xa7\x02\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
 	"\adialled\x18\x03 \x01(\x03R\adialled\x12.\n" +
-	"\alineage\x18\x14 \x01(\v2\x14.heatsink.v1.LineageR\alineage\x12%\n" +
+	"\alineage\x18\x14 \x01(\v2\x14.heatsink.v1.LineageR\alineage\x12\x19\n" +
+	"\acluster\x18\x80\x01 \x01(\x06R\acluster\x12%\n" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
@@ -4291,13 +4316,14 @@ const file_node_proto_rawDesc = "" +
 	"\x10DelegationResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1c\n" +
-	"\tdelivered\x18\x03 \x01(\bR\tdelivered\"\xad\x01\n" +
+	"\tdelivered\x18\x03 \x01(\bR\tdelivered\"\xc8\x01\n" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
 	"\n" +
 	"list_nodes\x18` \x01(\bR\tlistNodes\x12(\n" +
 	"\x0fdescribe_health\x18\xae\x03 \x01(\bR\x0edescribeHealth\x12,\n" +
-	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"\x8b\x01\n" +
+	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\x12\x19\n" +
+	"\acluster\x18\x80\x01 \x01(\x06R\acluster\"\x8b\x01\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
 	"\x05nodes\x18` \x03(\tR\x05nodes\x120\n" +
@@ -4510,8 +4536,9 @@ const file_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aH\n" +
 	"\x1aRememberedDirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\xe9\x04\n" +
-	"\rNodeReportAck\x12\x15\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x84\x05\n" +
+	"\rNodeReportAck\x12\x19\n" +
+	"\acluster\x18\x80\x01 \x01(\x06R\acluster\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +

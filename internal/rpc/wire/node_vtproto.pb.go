@@ -130,6 +130,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Sender = m.Sender.CloneVT()
 	r.Dialled = m.Dialled
 	r.Lineage = m.Lineage.CloneVT()
+	r.Cluster = m.Cluster
 	r.Ping = m.Ping.CloneVT()
 	r.GapNs = m.GapNs
 	r.Last = m.Last
@@ -540,6 +541,7 @@ func (m *AdminRequest) CloneVT() *AdminRequest {
 	r.ListNodes = m.ListNodes
 	r.DescribeHealth = m.DescribeHealth
 	r.Levels = m.Levels.CloneVT()
+	r.Cluster = m.Cluster
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*AdminOp, len(rhs))
 		for k, v := range rhs {
@@ -1250,6 +1252,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 		return (*NodeReportAck)(nil)
 	}
 	r := new(NodeReportAck)
+	r.Cluster = m.Cluster
 	r.Level = m.Level
 	r.RefillsToBegin = m.RefillsToBegin
 	r.Replicated = m.Replicated
@@ -1634,6 +1637,9 @@ func (this *PeerBatch) EqualVT(that *PeerBatch) bool {
 		return false
 	}
 	if !this.Lineage.EqualVT(that.Lineage) {
+		return false
+	}
+	if this.Cluster != that.Cluster {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2396,6 +2402,9 @@ func (this *AdminRequest) EqualVT(that *AdminRequest) bool {
 		}
 	}
 	if this.ListNodes != that.ListNodes {
+		return false
+	}
+	if this.Cluster != that.Cluster {
 		return false
 	}
 	if !this.Levels.EqualVT(that.Levels) {
@@ -3861,6 +3870,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 			}
 		}
 	}
+	if this.Cluster != that.Cluster {
+		return false
+	}
 	if this.Level != that.Level {
 		return false
 	}
@@ -4436,6 +4448,14 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Lineage != nil {
 		size, err := m.Lineage.MarshalToSizedBufferVT(dAtA[:i])
@@ -5626,6 +5646,14 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.ListNodes {
 		i--
@@ -7689,6 +7717,14 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
+	}
 	if len(m.DirectoryPatches) > 0 {
 		for iNdEx := len(m.DirectoryPatches) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DirectoryPatches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8326,6 +8362,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 		l = m.Lineage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Cluster != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8808,6 +8847,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 	}
 	if m.ListNodes {
 		n += 3
+	}
+	if m.Cluster != 0 {
+		n += 10
 	}
 	if m.Levels != nil {
 		l = m.Levels.SizeVT()
@@ -9719,6 +9761,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Cluster != 0 {
+		n += 10
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
@@ -10857,6 +10902,16 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13198,6 +13253,16 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListNodes = bool(v != 0)
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
@@ -18376,6 +18441,16 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)

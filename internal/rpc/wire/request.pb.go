@@ -198,6 +198,7 @@ type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Level         uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                                // the cluster's, as far as the router knows
 	NewestLevel   uint32                 `protobuf:"varint,131,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"` // that the router supports
+	Cluster       uint64                 `protobuf:"fixed64,128,opt,name=cluster,proto3" json:"cluster,omitempty"`                           // whose level that is, or zero: see level.Gate.Cluster
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	StampNs       int64                  `protobuf:"varint,3,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`          // the router's clock, for the next ReplyBatch to echo
 	SentNs        int64                  `protobuf:"varint,110,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`           // in place of the stamp, in a batch that is too large to be timed
@@ -252,6 +253,13 @@ func (x *RequestBatch) GetLevel() uint32 {
 func (x *RequestBatch) GetNewestLevel() uint32 {
 	if x != nil {
 		return x.NewestLevel
+	}
+	return 0
+}
+
+func (x *RequestBatch) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
 	}
 	return 0
 }
@@ -1388,10 +1396,11 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\x88\x03\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\xa3\x03\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
-	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
+	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x12\x19\n" +
+	"\acluster\x18\x80\x01 \x01(\x06R\acluster\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12\x19\n" +
 	"\bstamp_ns\x18\x03 \x01(\x03R\astampNs\x12\x17\n" +
 	"\asent_ns\x18n \x01(\x03R\x06sentNs\x12\x12\n" +

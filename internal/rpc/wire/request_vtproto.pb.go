@@ -28,6 +28,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r := new(RequestBatch)
 	r.Level = m.Level
 	r.NewestLevel = m.NewestLevel
+	r.Cluster = m.Cluster
 	r.StampNs = m.StampNs
 	r.SentNs = m.SentNs
 	r.Ping = m.Ping
@@ -375,6 +376,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		return false
 	}
 	if this.RanksEach != that.RanksEach {
+		return false
+	}
+	if this.Cluster != that.Cluster {
 		return false
 	}
 	if this.Level != that.Level {
@@ -940,6 +944,14 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.RanksEach != 0 {
 		i -= 4
@@ -2149,6 +2161,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.RanksEach != 0 {
 		n += 6
 	}
+	if m.Cluster != 0 {
+		n += 10
+	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
@@ -2772,6 +2787,16 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.RanksEach = float32(math.Float32frombits(v))
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)

@@ -322,6 +322,7 @@ func (x *KeyTraffic) GetRefused() float64 {
 type MemberReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        *Process               `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Cluster       uint64                 `protobuf:"fixed64,128,opt,name=cluster,proto3" json:"cluster,omitempty"`          // whose level the member has, or zero: see level.Gate.Cluster
 	Stopping      bool                   `protobuf:"varint,2,opt,name=stopping,proto3" json:"stopping,omitempty"`           // a router that says so is forgotten
 	SpanMs        int64                  `protobuf:"varint,3,opt,name=span_ms,json=spanMs,proto3" json:"span_ms,omitempty"` // that the traffic was counted over
 	Traffic       *Traffic               `protobuf:"bytes,4,opt,name=traffic,proto3" json:"traffic,omitempty"`
@@ -369,6 +370,13 @@ func (x *MemberReport) GetMember() *Process {
 		return x.Member
 	}
 	return nil
+}
+
+func (x *MemberReport) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
 }
 
 func (x *MemberReport) GetStopping() bool {
@@ -429,6 +437,7 @@ func (x *MemberReport) GetLatenessNs() int64 {
 
 type MemberReportAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       uint64                 `protobuf:"fixed64,128,opt,name=cluster,proto3" json:"cluster,omitempty"`                        // or zero: see level.Gate.Cluster
 	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`                               // the cluster's
 	StandAside    bool                   `protobuf:"varint,100,opt,name=stand_aside,json=standAside,proto3" json:"stand_aside,omitempty"` // the router is to fail /readyz
 	unknownFields protoimpl.UnknownFields
@@ -463,6 +472,13 @@ func (x *MemberReportAck) ProtoReflect() protoreflect.Message {
 // Deprecated: Use MemberReportAck.ProtoReflect.Descriptor instead.
 func (*MemberReportAck) Descriptor() ([]byte, []int) {
 	return file_traffic_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MemberReportAck) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
 }
 
 func (x *MemberReportAck) GetLevel() uint32 {
@@ -936,9 +952,10 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x01R\brequests\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x01R\arefused\"\xb4\x03\n" +
+	"\arefused\x18\x05 \x01(\x01R\arefused\"\xcf\x03\n" +
 	"\fMemberReport\x12,\n" +
-	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x1a\n" +
+	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x19\n" +
+	"\acluster\x18\x80\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bstopping\x18\x02 \x01(\bR\bstopping\x12\x17\n" +
 	"\aspan_ms\x18\x03 \x01(\x03R\x06spanMs\x12.\n" +
 	"\atraffic\x18\x04 \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12 \n" +
@@ -951,8 +968,9 @@ const file_traffic_proto_rawDesc = "" +
 	"latenessNs\x1a?\n" +
 	"\x11StreamLagsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x16\x10\x17\"H\n" +
-	"\x0fMemberReportAck\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x16\x10\x17\"c\n" +
+	"\x0fMemberReportAck\x12\x19\n" +
+	"\acluster\x18\x80\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x1f\n" +
 	"\vstand_aside\x18d \x01(\bR\n" +
 	"standAside\"\x82\x02\n" +

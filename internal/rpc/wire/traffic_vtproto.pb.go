@@ -106,6 +106,7 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	}
 	r := new(MemberReport)
 	r.Member = m.Member.CloneVT()
+	r.Cluster = m.Cluster
 	r.Stopping = m.Stopping
 	r.SpanMs = m.SpanMs
 	r.Traffic = m.Traffic.CloneVT()
@@ -144,6 +145,7 @@ func (m *MemberReportAck) CloneVT() *MemberReportAck {
 		return (*MemberReportAck)(nil)
 	}
 	r := new(MemberReportAck)
+	r.Cluster = m.Cluster
 	r.Level = m.Level
 	r.StandAside = m.StandAside
 	if len(m.unknownFields) > 0 {
@@ -469,6 +471,9 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 	if this.LatenessNs != that.LatenessNs {
 		return false
 	}
+	if this.Cluster != that.Cluster {
+		return false
+	}
 	if len(this.StreamLagsMs) != len(that.StreamLagsMs) {
 		return false
 	}
@@ -501,6 +506,9 @@ func (this *MemberReportAck) EqualVT(that *MemberReportAck) bool {
 		return false
 	}
 	if this.StandAside != that.StandAside {
+		return false
+	}
+	if this.Cluster != that.Cluster {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -975,6 +983,14 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.LatenessNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatenessNs))
 		i--
@@ -1078,6 +1094,14 @@ func (m *MemberReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.StandAside {
 		i--
@@ -1616,6 +1640,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	if m.LatenessNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatenessNs))
 	}
+	if m.Cluster != 0 {
+		n += 10
+	}
 	if len(m.StreamLagsMs) > 0 {
 		for k, v := range m.StreamLagsMs {
 			_ = k
@@ -1639,6 +1666,9 @@ func (m *MemberReportAck) SizeVT() (n int) {
 	}
 	if m.StandAside {
 		n += 3
+	}
+	if m.Cluster != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2526,6 +2556,16 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 152:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StreamLagsMs", wireType)
@@ -2729,6 +2769,16 @@ func (m *MemberReportAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StandAside = bool(v != 0)
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,14 +2,18 @@ package level
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 )
 
-// A Gate holds the highest level that one process has heard of. It is safe for concurrent use.
+// A Gate holds the highest level that one process has heard of, and which cluster that is of. It is safe for concurrent use.
 // A nil Gate is at Newest, which spares tests of other things from making one.
 type Gate struct {
 	level   atomic.Uint32
 	reached [latest + 1]chan struct{}
+
+	cluster   atomic.Uint64
+	following sync.Mutex
 }
 
 // NewGate returns a gate at a level, which must be supported.

@@ -2,7 +2,7 @@
 //
 // A cluster has a level, which says what its processes may write and send. A build supports the levels from [Oldest] to
 // [Newest]. The level only rises, and only control raises it, once every process supports the next. So whoever hears
-// of a level, from anyone, may use it, and until then a newer build does nothing that an older one can't read.
+// of a level, from anyone in its cluster, may use it, and until then a newer build does nothing that an older one can't read.
 //
 // A level below Oldest that is stored counts as none, so a stopped cluster opens and takes the newest, as a new one does.
 // This build never says such a level. So one that is heard shows a running cluster, which it must not join.
@@ -56,8 +56,6 @@ const (
 	Usage Level = 5 // routers report what tables consume, and the catalog has the index of that ledger
 
 	// Level 6, by area.
-
-	// Identity.
 
 	// Access keys.
 	Logouts Level = 6 // a key records which of its console sessions have been ended
@@ -150,7 +148,8 @@ var introduced = map[Level][]string{
 		"Restore.has_all_ids", "BackupSet.keep_ms", "Backup.FAILED", "BackupSet.FAILED", "BackupSetRecord.failed", "BackupSetRecord.scattered",
 	},
 	6: {
-		// Identity.
+		// Identity. These need no gate: nothing of them is stored, and release 0.5 does without.
+		"RequestBatch.cluster", "PeerBatch.cluster", "AdminRequest.cluster", "NodeReportAck.cluster", "MemberReport.cluster", "MemberReportAck.cluster", "Changes.cluster",
 
 		// Access keys. A caller's fingerprint needs no gate: it isn't stored, and release 0.5 does without.
 		"Origin.caller_fingerprint", "AccessKey.sessions_ended_s",
