@@ -147,7 +147,7 @@ func (e *Engine) Space() store.Space {
 	all := store.Under(store.Log.Key())
 	logs, err := e.db.EstimateDiskUsage(all.Start, all.End)
 	e.check(err)
-	return store.Space{Stored: int64(e.db.Metrics().DiskSpaceUsage()), Logs: int64(logs), Room: min(e.room.look(), largest) - e.room.reserve}
+	return store.Space{Stored: int64(e.Metrics().DiskSpaceUsage()), Logs: int64(logs), Room: min(e.room.look(), largest) - e.room.reserve}
 }
 
 // HistoryRoom returns how large one table's history may be before it counts as filling the disk. That falls with the room that is
