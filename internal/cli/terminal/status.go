@@ -23,7 +23,7 @@ func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err er
 
 // Status shows the cluster.
 type Status struct {
-	Check  bool `help:"Fail unless every partition, control process and router is healthy, no item is disputed, no comparison of replicas is owed, no backup or restore is held up, and no partition depends on one zone of three or more, now and 3 s later, as before the next step of a rolling restart."`
+	Check  bool `help:"Fail unless control can account for every table and node, every partition, control process and router is healthy, no item is disputed, no comparison of replicas is owed, no backup or restore is held up, and no partition depends on one zone of three or more, now and 3 s later, as before the next step of a rolling restart."`
 	Access `embed:""`
 }
 
@@ -51,6 +51,9 @@ func (c *Status) Run(ctx context.Context) error {
 
 // faults returns what fails the check. Refusals don't: a healthy cluster refuses what is over a limit.
 func faults(s inspect.Cluster) (faults []string) {
+	if s.InDoubt {
+		faults = append(faults, "control can't account for every table and node")
+	}
 	if s.UnhealthyPartitions > 0 {
 		faults = append(faults, fmt.Sprintf("%d partitions are unhealthy", s.UnhealthyPartitions))
 	}

@@ -41,3 +41,14 @@ func TestStatusSaysWhenRepairsWillEndAndHowFullDisksAre(t *testing.T) {
 		}
 	}
 }
+
+// D1012.
+func TestCheckFailsWhileControlMayNotKnowEveryTable(t *testing.T) {
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"InDoubt": true}`) }))
+	defer router.Close()
+	var out strings.Builder
+	status := Status{Check: true, Access: Access{client: client.New([]string{router.URL}, "id", "secret"), out: &out}}
+	if err := status.Run(t.Context()); err == nil || strings.Contains(out.String(), "is healthy") {
+		t.Errorf("it ends with %v, and says:\n%s", err, &out)
+	}
+}

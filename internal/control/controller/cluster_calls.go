@@ -190,9 +190,10 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 
 // describeMembers returns what a status says besides its census.
 func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
+	doubts := append(s.strays.waiting(), s.Escrow.waiting(now)...)
 	c := &wire.ClusterStatus{
 		PartitionsAstray: uint32(s.placement.Astray()),
-		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.knowsAllTables() && s.placement.CanPlace(), Waiting: append(s.strays.waiting(), s.Escrow.waiting(now)...),
+		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.knowsAllTables() && s.placement.CanPlace(), Waiting: doubts, InDoubt: len(doubts) > 0,
 		Lagging: s.tables.lagging(), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {
@@ -204,9 +205,6 @@ func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
 	}
 	if s.placement.OutOfRoom() {
 		c.Waiting = append(c.Waiting, "replicas must leave their nodes, and would fill every other disk past 80%: add nodes, or delete data")
-	}
-	if foreign := s.Escrow.strangers.foreign(); len(foreign) > 0 {
-		c.Waiting = append(c.Waiting, "control turns away "+someOf(foreign)+`: they belong to another cluster with the same secrets, so "heatsink found" has been run twice. See docs/runbooks/old-catalog.md`)
 	}
 	c.Announcements = s.preparations.announcements()
 	return c

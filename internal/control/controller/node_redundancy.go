@@ -57,6 +57,7 @@ type shortfalls struct {
 	nodes map[string]bool // the members of unhealthy partitions
 	// A node that replaces a dead one is named by no partition at first, and may be any node.
 	repairs bool // some partition has lost a member
+	inDoubt bool // the catalog may lack tables, or the escrow its keepers
 	// A zone's replicas are rebuilt in the others while it is away, so that no partition names its nodes as they return.
 	inOneZone int            // partitions with a majority in one zone
 	hosted    map[string]int // for each zone, how many of those have a voter there
@@ -98,7 +99,7 @@ func (ns *nodeSet) zonesOfVoters(desc *wire.Descriptor) map[string]bool {
 }
 
 func (f shortfalls) concern(address, zone string) bool {
-	return f.nodes[address] || f.repairs || zone != "" && f.hosted[zone] < f.inOneZone
+	return f.inDoubt || f.nodes[address] || f.repairs || zone != "" && f.hosted[zone] < f.inOneZone
 }
 
 // Replicated reports whether the node has been seen to lack no replica since it began to ask.
@@ -110,6 +111,7 @@ func (s *Controller) Replicated(now time.Duration, address string) bool {
 	}
 	if now-s.shortfalls.at >= time.Second {
 		s.shortfalls = s.health.findShortfalls(now, s.tables.byID)
+		s.shortfalls.inDoubt = len(s.strays.waiting())+len(s.Escrow.waiting(now)) > 0
 	}
 	return s.shortfalls.at >= n.askingSince+silence && !s.shortfalls.concern(address, n.record.Zone)
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"heatsink/internal/rpc/wire"
 )
 
@@ -153,4 +155,39 @@ func TestAReplacementIsNotReplicatedWhileTheDeadNodeHasReplicas(t *testing.T) {
 			t.Fatalf("it passes with %v to go", end-w.clock)
 		}
 	}
+}
+
+// D1012. A catalog that knows no table has no unhealthy partition.
+func TestNothingIsVouchedForWhileTheCatalogMayLackTables(t *testing.T) {
+	w := newWorld(t, 6)
+	w.activeTable("players", 12)
+	want := func(when string, vouches bool) {
+		t.Helper()
+		h, replicated := w.hosts[len(w.hosts)-1], false
+		w.run(2 * silence)
+		for end := w.clock + 2*silence; w.clock < end && !h.down; w.clock += time.Second {
+			for _, h := range w.hosts {
+				report := &wire.NodeReport{Node: h.id, AsksIfReplicated: true}
+				if admitted, _ := w.Escrow.Admit(w.clock, report); admitted && !h.down {
+					w.Report(w.clock, report)
+				}
+			}
+			replicated = w.Replicated(w.clock, h.id.Address)
+		}
+		if status := w.DescribeCluster(w.clock); replicated != vouches || status.InDoubt == vouches {
+			t.Errorf("%s: replicated: %v, in doubt: %v, waiting: %q", when, replicated, status.InDoubt, status.Waiting)
+		}
+	}
+	want("at first", true)
+	setDown(true, w.hosts...)
+	w.goBack(map[string][]byte{})
+	want("with no node", false)
+	setDown(false, w.hosts[5])
+	want("with one", false)
+	setDown(false, w.hosts...)
+	want("with all", true)
+	veterans := w.emptyBeside(3)
+	wantCode(t, "founding", w.found(0), codes.OK)
+	setDown(false, veterans...)
+	want("while nodes are turned away", false)
 }

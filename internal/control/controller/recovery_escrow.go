@@ -243,8 +243,16 @@ func (e *Escrow) TakeReceipt() (check func() error) {
 	return check
 }
 
-// waiting tells an operator which nodes hold changes up, if any do.
+// waiting tells an operator which nodes hold changes up, and which are turned away.
 func (e *Escrow) waiting(now time.Duration) []string {
+	lines := e.heldUp(now)
+	if foreign := e.strangers.foreign(); len(foreign) > 0 {
+		lines = append(lines, "control turns away "+someOf(foreign)+`: they belong to another cluster with the same secrets, so "heatsink found" has been run twice. See docs/runbooks/old-catalog.md`)
+	}
+	return lines
+}
+
+func (e *Escrow) heldUp(now time.Duration) []string {
 	if err := e.CheckCaughtUp(); err != nil && (len(e.nodes.byAddress) > 0 || e.past == noPast) {
 		return []string{"control makes no change, and gives routers no keys: " + status.Convert(err).Message()}
 	}

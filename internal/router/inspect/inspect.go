@@ -71,7 +71,8 @@ type Cluster struct {
 
 	Processes []Process
 	Nodes     []Node
-	Waiting   []string // some of what replicas are waiting for
+	Waiting   []string // some of what control and replicas are waiting for
+	InDoubt   bool     // control may not know every table or node, so the counts prove nothing
 
 	BackupsHeldUp []string // each backup, restore or deletion of a backup that is failing, and why
 
@@ -143,7 +144,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 	cluster := Cluster{
 		Elected: s.Elected, Controls: s.Controls, Ceiling: s.Ceiling, CanCreateTables: s.CanCreateTables,
 		Tables: s.Tables, Indexes: s.Indexes, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
-		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
+		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...), InDoubt: s.InDoubt,
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
 		ExpiryLateSeconds: s.ExpiryLateSeconds, Repairs: showRepairs(s.Repairs),
 		Zones: s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),

@@ -150,6 +150,7 @@ var introduced = map[Level][]string{
 	6: {
 		// Identity. These need no gate: nothing of them is stored, and release 0.5 does without.
 		"RequestBatch.cluster", "PeerBatch.cluster", "AdminRequest.cluster", "NodeReportAck.cluster", "MemberReport.cluster", "MemberReportAck.cluster", "Changes.cluster",
+		"ClusterStatus.in_doubt",
 
 		// Access keys. A caller's fingerprint needs no gate: it isn't stored, and release 0.5 does without.
 		"Origin.caller_fingerprint", "AccessKey.sessions_ended_s",

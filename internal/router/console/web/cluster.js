@@ -62,6 +62,7 @@ function verdict(cluster) {
     cluster.UnavailableTables && state("bad", `${tables(cluster.UnavailableTables)} unavailable`),
     cluster.RefusedTables && state("refused", `${tables(cluster.RefusedTables)} with requests refused`),
     cluster.DisputedPartitions && state("bad", "Replicas differed: some items are refused"),
+    cluster.InDoubt && state("warn", "Control is waiting for nodes"),
     cluster.BackupsHeldUp?.length && state("warn", "A backup or restore is held up"),
     (cluster.UnhealthyPartitions || ailing) && state("warn", "Less to spare"),
   ].filter(Boolean);
