@@ -22,8 +22,8 @@ type query struct {
 
 	groups  map[string]*group
 	day     *wire.UsagePeriod
-	ofLabel []*group // of that day; nil for one that isn't asked for
-	touched []*group // by the hour that is being read
+	ofLabel []*namesakes // of that day; nil for one that isn't asked for
+	touched []*group     // by the hour that is being read
 }
 
 // A group is the tables that share a row.
@@ -34,6 +34,13 @@ type group struct {
 	byteHours        uint64
 	unmeasured, seen bool
 	inHour           bool
+}
+
+// namesakes are a group's tables that have had one name. They were never there together, so only the largest of their peaks and sizes counts.
+type namesakes struct {
+	group *group
+	hour  *wire.UsagePeriod
+	most  [storedBytes + 1 - peakReads]uint64 // in that
 }
 
 func answerQuery(ctx context.Context, now int64, index *wire.UsageIndex, files Files, request *wire.UsageRequest) (*wire.UsagePage, error) {
@@ -128,11 +135,14 @@ func (q *query) read(ctx context.Context, h *wire.UsagePeriod) error {
 	if err != nil {
 		return err
 	}
-	byTable := q.ByTag == "" && !q.Together
 	err = eachRow(file, len(q.ofLabel), func(label int, figures []byte) {
-		g := q.ofLabel[label]
-		if g == nil {
+		same := q.ofLabel[label]
+		if same == nil {
 			return
+		}
+		g := same.group
+		if same.hour != h {
+			*same = namesakes{group: g, hour: h}
 		}
 		if !g.inHour {
 			g.hour, g.inHour, g.seen, q.touched = row{}, true, true, append(q.touched, g)
@@ -141,11 +151,11 @@ func (q *query) read(ctx context.Context, h *wire.UsagePeriod) error {
 		g.unmeasured = g.unmeasured || r[storedBytes] == 0
 		r[storedBytes] = max(1, r[storedBytes]) - 1
 		for i, n := range r {
-			if byTable && i >= peakReads { // tables that have had one name were never there together
-				g.hour[i] = max(g.hour[i], n)
-			} else {
-				g.hour[i] += n
+			if i >= peakReads {
+				most := &same.most[i-peakReads]
+				n, *most = max(n, *most)-*most, max(n, *most)
 			}
+			g.hour[i] += n
 		}
 	})
 	for _, g := range q.touched {
@@ -180,7 +190,8 @@ func (q *query) turnTo(ctx context.Context, start int64) error {
 		}
 		return sets[label.Tags].Get(key)
 	}
-	q.day, q.ofLabel = q.index.Days[i], make([]*group, len(all.Labels))
+	q.day, q.ofLabel = q.index.Days[i], make([]*namesakes, len(all.Labels))
+	byNames := map[[2]string]*namesakes{} // the group's and the table's
 	viewer := &wire.AccessKey{Tables: q.Patterns}
 	for place, label := range all.Labels {
 		name := label.Name
@@ -198,7 +209,11 @@ func (q *query) turnTo(ctx context.Context, start int64) error {
 		if q.groups[name] == nil {
 			q.groups[name] = &group{name: name}
 		}
-		q.ofLabel[place] = q.groups[name]
+		names := [2]string{name, label.Name}
+		if byNames[names] == nil {
+			byNames[names] = &namesakes{group: q.groups[name]}
+		}
+		q.ofLabel[place] = byNames[names]
 	}
 	return nil
 }

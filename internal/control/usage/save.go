@@ -28,13 +28,10 @@ func (d departed) add(now int64, tables []*wire.Table) {
 	}
 }
 
-// list also forgets those whose counts have had time to come.
-func (d departed) list(now int64) (tables []*wire.Table) {
+// list returns a copy, and forgets those whose counts have had time to come.
+func (d departed) list(now int64) departed {
 	maps.DeleteFunc(d, func(_ uint64, gone departure) bool { return now-gone.date > forgetAfter })
-	for _, gone := range d {
-		tables = append(tables, gone.table)
-	}
-	return tables
+	return maps.Clone(d)
 }
 
 // A draft is one try at a save. It changes nothing that it is given, so a try that fails can be repeated.
@@ -44,16 +41,23 @@ type draft struct {
 	index   *wire.UsageIndex
 	tables  map[uint64]*wire.Table // all that can be named
 	present []*wire.Table          // those that exist
+	exists  map[uint64]bool        // likewise
+	gone    departed
 }
 
 // write stores the files of the next index, and returns that. It has the last one's periods, and the tally's own fields.
-func (d *draft) write(ctx context.Context, now int64, last, own *wire.UsageIndex, added additions, gone []*wire.Table) (*wire.UsageIndex, error) {
+func (d *draft) write(ctx context.Context, now int64, last, own *wire.UsageIndex, added additions, gone departed) (*wire.UsageIndex, error) {
 	d.index, last = own.CloneVT(), last.CloneVT()
 	d.index.SavedMs, d.index.Predated = max(now, last.SavedMs+1), last.Predated
 	d.index.Hours, d.index.Days = last.Hours, last.Days
-	d.present, d.tables = d.catalog.Tables(), map[uint64]*wire.Table{}
-	for _, t := range slices.Concat(gone, d.present) {
-		d.tables[t.Id] = t
+	d.present, d.tables, d.exists, d.gone = d.catalog.Tables(), map[uint64]*wire.Table{}, map[uint64]bool{}, gone
+	for id, departure := range gone {
+		d.tables[id] = departure.table
+	}
+	for _, t := range d.present {
+		d.tables[t.Id], d.exists[t.Id] = t, true
+	}
+	for _, t := range d.tables {
 		d.index.Predated = d.index.Predated || t.CreatedMs < d.index.BeganMs
 	}
 	slices.SortFunc(d.present, func(a, b *wire.Table) int { return cmp.Compare(a.Name, b.Name) }) // so that their labels compress
@@ -168,6 +172,11 @@ func (d *draft) writeHour(ctx context.Context, period *wire.UsagePeriod, l *labe
 	}
 	byLabel := make([]*row, len(l.Labels))
 	for table, r := range sum.rows {
+		// A size is that at the hour's end. An earlier term may have seen the deletion, and a table that was never measured keeps its mark.
+		departure, seen := d.gone[table]
+		if !d.exists[table] && (seen && departure.date < period.StartMs+hour || current && r[storedBytes] != 0) {
+			r.add(measured(new(wire.Table)))
+		}
 		byLabel[places[table]] = r
 	}
 	file = make([]byte, 0, len(file))
