@@ -255,3 +255,26 @@ func TestTheConsoleShowsUsage(t *testing.T) {
 		t.Errorf("the page met errors: %s", errors)
 	}
 }
+
+// D1014. This follows docs/runbooks/machines.md, with no time for the elected process to mend the copies.
+func TestUsageOutlastsTheReplacementOfEveryControlProcess(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Config{Controls: 3}, "players")
+	s.setCounter("players", 1)
+	written := func() error {
+		out, err := s.try("usage", "--json")
+		var usage inspect.Usage
+		if err != nil || json.Unmarshal([]byte(out), &usage) != nil || len(usage.Rows) != 1 || usage.Rows[0].WriteUnits == 0 {
+			return fmt.Errorf("the usage is %s: %v", out, err)
+		}
+		return nil
+	}
+	eventually(t, written)
+	for _, m := range s.Members(cluster.Control) {
+		check(t, m.Stop())
+		check(t, m.Wipe())
+		check(t, m.Start())
+		check(t, m.WaitReady(t.Context()))
+	}
+	eventually(t, written)
+}

@@ -123,7 +123,8 @@ func Run(ctx context.Context, cfg Config) error {
 	s.metrics = newMetrics(obs.Registry, s)
 	revision := keys.Revision() // etcd's, which lasts for this run
 	obs.Registry.MustRegister(observe.SecretsRevision(func() int64 { return revision }))
-	ready := func() error { return elected.Explain(s.ready()) }
+	var filler usageFiller
+	ready := func() error { return elected.Explain(cmp.Or(s.ready(), filler.ready())) }
 	obs.SetReady(ready)
 	slog.Info("control is listening", "address", cfg.Advertise, "cluster", keys.ClusterID)
 
@@ -137,6 +138,7 @@ func Run(ctx context.Context, cfg Config) error {
 		client.Reporter{Role: wire.Process_CONTROL, Address: cfg.Advertise, Ready: ready, Level: s.level}.Run(run, elected)
 	})
 	running.Go(func() { s.level.Run(run) })
+	running.Go(func() { filler.run(run, s) })
 	outgrown := s.level.While(run, func(ctx context.Context) error { member.Run(ctx); return nil })
 	stop()
 	server.Stop()

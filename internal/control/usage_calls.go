@@ -2,7 +2,11 @@ package control
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,10 +16,58 @@ import (
 	"heatsink/internal/control/usage"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
+	"heatsink/internal/sys/wait"
 )
 
 func newUsageFolder(s *service) *usage.Folder {
 	return &usage.Folder{Path: filepath.Join(s.cfg.Dir, "usage"), Spare: s.member.RoomWanted}
+}
+
+func (s *service) usageFiles() usage.Files {
+	files := usage.Files{s.usage.Own()}
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(s.cfg.Control))) {
+		if address != s.cfg.Advertise {
+			files = append(files, wire.NewUsageFilesClient(s.peers.Conn(address)))
+		}
+	}
+	return files
+}
+
+// A usageFiller gives a process that has started its copies of the ledger's files. They aren't in the catalog,
+// so joining that doesn't bring them. Later files are sent to it as they are made.
+type usageFiller struct {
+	filled  atomic.Bool
+	failure atomic.Pointer[error] // of the last try
+}
+
+// ready keeps an operator from replacing the next process too soon.
+func (f *usageFiller) ready() error {
+	if f.filled.Load() {
+		return nil
+	} else if err := f.failure.Load(); err != nil {
+		return fmt.Errorf("can't copy the usage records from the other control processes: %w", *err)
+	}
+	return errors.New("copying the usage records")
+}
+
+func (f *usageFiller) run(ctx context.Context, s *service) {
+	const lookEvery, tryEvery = 10 * time.Millisecond, 500 * time.Millisecond
+	for wait.For(ctx, lookEvery) {
+		record, err := s.member.Get(ctx, controller.UsageKey)
+		if err != nil {
+			continue
+		}
+		index := new(wire.UsageIndex)
+		if err = index.UnmarshalVT(record); err == nil {
+			err = s.usage.Fill(ctx, index, s.usageFiles())
+		}
+		if err == nil {
+			f.filled.Store(true)
+			return
+		}
+		f.failure.Store(&err)
+		wait.For(ctx, tryEvery)
+	}
 }
 
 // keepLedger runs the usage ledger for a term, from when the cluster's level allows one.
@@ -25,13 +77,9 @@ func (s *service) keepLedger(l *leader) {
 	case <-l.ctx.Done():
 		return
 	}
-	files := usage.Files{s.usage.Own()}
-	for _, address := range l.sender.others {
-		files = append(files, wire.NewUsageFilesClient(s.peers.Conn(address)))
-	}
 	var index *wire.UsageIndex
 	l.besidePlan(func(st *controller.Controller, _ time.Duration) { index = st.Usage.Index() })
-	ledger := usage.Open(index, ledgersCatalog{l}, files, s.time.date)
+	ledger := usage.Open(index, ledgersCatalog{l}, s.usageFiles(), s.time.date)
 	l.ledger.Store(ledger)
 	ledger.Run(l.ctx)
 }

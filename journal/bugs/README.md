@@ -486,6 +486,10 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 
 | | what happened | state |
 |---|---|---|
+| [D1015](d1015-a-recreated-table-is-billed-for-each-life.md) | `usage --by-tag` and `--total` counted a recreated table's size once for each life | fixed |
+| [D1014](d1014-replacing-control-loses-the-usage-records.md) | replacing the control processes in turn, by the runbook, lost all usage records | fixed |
+| [D1012](d1012-the-check-passes-with-every-table-down.md) | `status --check` and `/replicatedz` passed with every table down, if the catalog was lost | fixed |
+| [D1013](d1013-a-restart-forgets-disk-use.md) | after a restart, a node left nearly all its data out of its disk's use | fixed |
 | [D1000](d1000-lost-disks-serve-after-a-salvage.md) | lost nodes that returned after a salvage served stale reads, and took writes that vanished | fixed |
 | [D1280](d1280-a-router-finishes-another-clusters-upgrade.md) | a router that ran on through a mistaken `found` could finish the first cluster's upgrade | fixed |
 | [D1001](d1001-a-second-cluster-takes-in-the-firsts-nodes.md) | after a mistaken `found`, the second cluster took in the first one's nodes, and the runbook then emptied them | fixed |

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -110,6 +111,21 @@ func (t *Term) Load(ctx context.Context, stretches ...string) (map[string][]byte
 		}
 	}
 	return records, err
+}
+
+// Get returns one record as it was last committed, or nil. The member need not lead.
+func (m *Member) Get(ctx context.Context, name string) ([]byte, error) {
+	e := m.etcd.Load()
+	if err := m.Ready(); err != nil || e == nil {
+		return nil, cmp.Or(err, errors.New(noLeader))
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionMs*time.Millisecond) // a read that an election has dropped is never answered
+	defer cancel()
+	found, err := e.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(recordPrefix + name)})
+	if err != nil || len(found.Kvs) == 0 {
+		return nil, err
+	}
+	return found.Kvs[0].Value, nil
 }
 
 // read reads the stretches of names side by side.

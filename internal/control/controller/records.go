@@ -27,7 +27,7 @@ const (
 	backupSetsKey        = "backup-sets"
 	shippingKey          = "shipping"
 	forgottenKey         = "forgotten"
-	usageKey             = "usage"
+	UsageKey             = "usage"            // which every control process reads, to find its files
 	decisionsPrefix      = "decisions/"       // a batch's number
 	earlierWritesPrefix  = "earlier-writes/"  // a table's name
 	endingPrefix         = "ending/"          // a table's ID
@@ -193,7 +193,7 @@ func (s *Controller) load(r record) (err error) {
 		if err = t.UnmarshalVT(value); err == nil {
 			s.Shipping.endings[t.Id] = t
 		}
-	case key == usageKey:
+	case key == UsageKey:
 		s.Usage.index = new(wire.UsageIndex)
 		return s.Usage.index.UnmarshalVT(value)
 	case key == forgottenKey:

@@ -20,7 +20,7 @@ func (u *Usage) Index() *wire.UsageIndex { return u.index }
 // Save needs level.Usage, and takes over the index.
 func (u *Usage) Save(index *wire.UsageIndex) {
 	u.index = index
-	u.out.put(usageKey, index)
+	u.out.put(UsageKey, index)
 }
 
 // IDs lists all tables, hidden ones too.

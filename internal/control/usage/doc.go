@@ -9,6 +9,8 @@
 // the catalog: the index, which names the files and says how far each router has been counted. So the sums and those
 // marks change together, and a successor asks for exactly what the files lack.
 //
+// A process that starts copies the files that it lacks before it is ready, so that they outlast the replacement of each in turn.
+//
 // The figures stay out of the catalog because 35 days of 30,000 tables are hundreds of megabytes. The index is about 30 KB,
 // and a new term reads nothing else. Queries (query.go) read only saved files, so no figure that was shown is taken back.
 package usage

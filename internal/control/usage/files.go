@@ -1,9 +1,11 @@
 package usage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,7 +18,7 @@ import (
 // fileTimeout is how long a paused process can hold up a call for one file.
 const fileTimeout = 5 * time.Second
 
-var errLost = errors.New("a majority of the control processes lack a file of the usage ledger")
+var errLost = errors.New("every control process lacks a file of the usage ledger")
 
 // Files are the folders of all control processes, this one's first.
 type Files []wire.UsageFilesClient
@@ -75,7 +77,7 @@ func (all Files) put(ctx context.Context, put *wire.UsageContents) (failures err
 	return failures
 }
 
-// get returns nothing for no file. It fails with errLost if waiting is unlikely to help.
+// get returns nothing for no file. It fails with errLost only if waiting can't help: a process that is down may have the last copy.
 func (all Files) get(ctx context.Context, file *wire.UsageFile) ([]byte, error) {
 	if file == nil {
 		return nil, nil
@@ -96,7 +98,7 @@ func (all Files) get(ctx context.Context, file *wire.UsageFile) ([]byte, error) 
 			}
 		}
 	}
-	if lacking >= all.majority() {
+	if lacking == len(all) {
 		return nil, fmt.Errorf("%w: %w", errLost, failures)
 	}
 	return nil, failures
@@ -127,4 +129,21 @@ func (all Files) refill(ctx context.Context, folder wire.UsageFilesClient, files
 			return
 		}
 	}
+}
+
+// Fill copies to the folder whatever it lacks of an index's files. It fails unless it then has all that any other may have.
+func (f *Folder) Fill(ctx context.Context, index *wire.UsageIndex, all Files) (failure error) {
+	for _, period := range slices.Concat(index.GetDays(), index.GetHours()) {
+		if period.File == nil || f.has(period.File) {
+			continue
+		}
+		contents, err := all.get(ctx, period.File)
+		if err == nil {
+			_, err = f.PutUsageFile(ctx, &wire.UsageContents{File: period.File, Contents: contents})
+		}
+		if !errors.Is(err, errLost) {
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
 }

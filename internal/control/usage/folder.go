@@ -33,6 +33,11 @@ func nameOf(file *wire.UsageFile) string {
 	return fmt.Sprintf(nameFormat, file.GetSavedMs(), file.GetDigest())
 }
 
+func (f *Folder) has(file *wire.UsageFile) bool {
+	_, err := os.Stat(filepath.Join(f.Path, nameOf(file)))
+	return err == nil
+}
+
 // PutUsageFile implements wire.UsageFilesServer.
 func (f *Folder) PutUsageFile(_ context.Context, put *wire.UsageContents) (*wire.UsageFile, error) {
 	if put.File == nil || xxhash.Sum64(put.Contents) != put.File.Digest {

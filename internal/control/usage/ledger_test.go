@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -196,12 +197,12 @@ func TestDeletedRecreatedAndRetaggedTables(t *testing.T) {
 	r.write(5, 32)
 	w.pass(minute, r)
 
-	w.want(byTable, "brief 8 units 5 bytes", "match 53 units 300 bytes", "match/index/x 2 units 10 bytes", "other 0 units 1 bytes")
-	w.want(byTeam, " 0 units 1 bytes", "blue 28 units 205 bytes", "green 32 units 300 bytes", "red 3 units 110 bytes")
+	w.want(byTable, "brief 8 units 0 bytes", "match 53 units 300 bytes", "match/index/x 2 units 10 bytes", "other 0 units 1 bytes")
+	w.want(byTeam, " 0 units 1 bytes", "blue 28 units 200 bytes", "green 32 units 300 bytes", "red 3 units 110 bytes")
 	w.want(&wire.UsageRequest{Table: "match", TagKey: "team", TagValue: "red", Hourly: true},
-		"0h match 1 units 100 bytes", "0h match/index/x 2 units 10 bytes", "1h match/index/x 0 units 10 bytes", "2h match/index/x 0 units 10 bytes")
-	w.want(&wire.UsageRequest{Patterns: []string{"b*", "o*"}, Together: true}, " 8 units 6 bytes")
-	w.want(&wire.UsageRequest{Busiest: true, Limit: 2}, "match 53 units 300 bytes", "brief 8 units 5 bytes")
+		"0h match 1 units 100 bytes", "0h match/index/x 2 units 10 bytes", "1h match/index/x 0 units 10 bytes", "2h match/index/x 0 units 0 bytes")
+	w.want(&wire.UsageRequest{Patterns: []string{"b*", "o*"}, Together: true}, " 8 units 1 bytes")
+	w.want(&wire.UsageRequest{Busiest: true, Limit: 2}, "match 53 units 300 bytes", "brief 8 units 0 bytes")
 	if got := w.page(&wire.UsageRequest{Table: "other"}).Rows[0].ByteHours; got != 3 {
 		t.Errorf("one byte for three hours is %d byte-hours", got)
 	}
@@ -293,6 +294,7 @@ func loseFiles(t *testing.T) {
 	w.want(hourly, "0h t 1 units 0 bytes", "1h t 2 units 0 bytes")
 
 	t.Log("every copy is lost")
+	w.disks[0].setDown(false) // or it might have one
 	for _, d := range w.disks {
 		if err := os.RemoveAll(d.Path); err != nil {
 			t.Fatal(err)
@@ -345,5 +347,72 @@ func TestOnlyThirtyFiveDaysAreKept(t *testing.T) {
 	w.want(&wire.UsageRequest{FromMs: w.now - kept, UntilMs: w.now}, "t 0 units 1 bytes")
 	if hours, days := len(w.index.Hours), len(w.index.Days); hours != 35*24+1 || days != 36 {
 		t.Errorf("%d hours and %d days are kept", hours, days)
+	}
+}
+
+// D1014.
+func TestFilesOutlastTheReplacementOfEveryFolder(t *testing.T) { synctest.Test(t, replaceFolders) }
+
+func replaceFolders(t *testing.T) {
+	w := newWorld(t)
+	w.create(1, "t", "red", 0)
+	r := w.router("a")
+	r.write(1, 1)
+	w.pass(hour+minute, r)
+	synctest.Wait()
+	empty := func(disks ...*disk) {
+		for _, d := range disks {
+			if err := os.RemoveAll(d.Path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	fill := func(d *disk) error {
+		defer synctest.Wait()
+		return d.Fill(t.Context(), w.index, w.ledger.files)
+	}
+	for _, d := range w.disks {
+		if empty(d); fill(d) != nil {
+			t.Fatal(fill(d))
+		}
+	}
+	w.want(hourly, "0h t 1 units 0 bytes", "1h t 0 units 0 bytes")
+
+	t.Log("the last copy is on a process that is down")
+	empty(w.disks[:2]...)
+	w.disks[2].setDown(true)
+	if fill(w.disks[0]) == nil {
+		t.Error("a folder that lacks files is called full")
+	}
+	time.AfterFunc(time.Minute, func() { w.disks[2].setDown(false) })
+	w.pass(minute, r)
+	w.want(hourly, "0h t 1 units 0 bytes", "1h t 0 units 0 bytes")
+
+	synctest.Wait()
+	if empty(w.disks...); fill(w.disks[0]) != nil {
+		t.Error("it waits for files that nobody has")
+	}
+}
+
+// D1015.
+func TestATableIsBilledForItsSizeOnlyIfItLastsToTheHoursEnd(t *testing.T) {
+	w := newWorld(t)
+	r := w.router("a")
+	for life := range uint64(3) {
+		w.create(10+life, fmt.Sprint("scratch", life), "red", 7)
+		w.create(20+life, "match", "red", 100)
+		r.write(20+life, 10)
+		w.pass(minute, r)
+		if w.delete(10 + life); life < 2 {
+			w.delete(20 + life)
+		}
+	}
+	w.pass(minute, r)
+	w.want(byTeam, "red 30 units 100 bytes")
+	match := w.page(byTable).Rows[0]
+	for _, request := range []*wire.UsageRequest{byTeam, {Together: true}} {
+		if sum := w.page(request).Rows[0]; sum.ByteHours != match.ByteHours || !sum.Peak.EqualVT(match.Peak) {
+			t.Errorf("the one busy table has %v, and the sum %v", match, sum)
+		}
 	}
 }
