@@ -2471,7 +2471,8 @@ type Changes struct {
 	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
 	// Drawn at each founding of the catalog, which may have been on an old copy. Cursors and keys of another count for nothing.
 	Founding      uint64 `protobuf:"fixed64,46,opt,name=founding,proto3" json:"founding,omitempty"`
-	Level         uint32 `protobuf:"varint,370,opt,name=level,proto3" json:"level,omitempty"` // the cluster's
+	Level         uint32 `protobuf:"varint,370,opt,name=level,proto3" json:"level,omitempty"`      // the cluster's
+	Cluster       uint64 `protobuf:"fixed64,128,opt,name=cluster,proto3" json:"cluster,omitempty"` // or zero: see level.Gate.Cluster
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2579,6 +2580,13 @@ func (x *Changes) GetFounding() uint64 {
 func (x *Changes) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *Changes) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
 	}
 	return 0
 }
@@ -4125,10 +4133,11 @@ type ClusterStatus struct {
 	Partitions           uint32                 `protobuf:"varint,7,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	UnhealthyPartitions  uint32                 `protobuf:"varint,8,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
 	LeaderlessPartitions uint32                 `protobuf:"varint,9,opt,name=leaderless_partitions,json=leaderlessPartitions,proto3" json:"leaderless_partitions,omitempty"`
-	Moves                uint32                 `protobuf:"varint,10,opt,name=moves,proto3" json:"moves,omitempty"`        // under way
-	Waiting              []string               `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`     // some of what replicas say that they are waiting for
-	Processes            []*Process             `protobuf:"bytes,90,rep,name=processes,proto3" json:"processes,omitempty"` // control processes, then routers, by address
-	Traffic              *Traffic               `protobuf:"bytes,91,opt,name=traffic,proto3" json:"traffic,omitempty"`     // a second, just now
+	Moves                uint32                 `protobuf:"varint,10,opt,name=moves,proto3" json:"moves,omitempty"`                     // under way
+	InDoubt              bool                   `protobuf:"varint,128,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // control may not know every table or node, so the counts prove nothing. The first of waiting say why
+	Waiting              []string               `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`                  // some of what replicas say that they are waiting for
+	Processes            []*Process             `protobuf:"bytes,90,rep,name=processes,proto3" json:"processes,omitempty"`              // control processes, then routers, by address
+	Traffic              *Traffic               `protobuf:"bytes,91,opt,name=traffic,proto3" json:"traffic,omitempty"`                  // a second, just now
 	UnavailableTables    uint32                 `protobuf:"varint,92,opt,name=unavailable_tables,json=unavailableTables,proto3" json:"unavailable_tables,omitempty"`
 	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"`                       // that are available, but have had requests refused
 	ExpiryLateSeconds    uint64                 `protobuf:"varint,80,opt,name=expiry_late_seconds,json=expiryLateSeconds,proto3" json:"expiry_late_seconds,omitempty"`         // see clock.Tally.Lateness
@@ -4265,6 +4274,13 @@ func (x *ClusterStatus) GetMoves() uint32 {
 		return x.Moves
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 func (x *ClusterStatus) GetWaiting() []string {
@@ -5281,7 +5297,7 @@ const file_control_proto_rawDesc = "" +
 	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12#\n" +
 	"\rremembered_ms\x18+ \x01(\x03R\frememberedMs\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12\x1a\n" +
-	"\bfounding\x18, \x01(\x06R\bfoundingJ\x04\b/\x100\"\xfa\x02\n" +
+	"\bfounding\x18, \x01(\x06R\bfoundingJ\x04\b/\x100\"\x95\x03\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -5295,7 +5311,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
 	"\bfounding\x18. \x01(\x06R\bfounding\x12\x15\n" +
-	"\x05level\x18\xf2\x02 \x01(\rR\x05levelJ\x04\b/\x100\"\xd2\x01\n" +
+	"\x05level\x18\xf2\x02 \x01(\rR\x05level\x12\x19\n" +
+	"\acluster\x18\x80\x01 \x01(\x06R\aclusterJ\x04\b/\x100\"\xd2\x01\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -5449,7 +5466,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xc1\t\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xdd\t\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -5466,7 +5483,8 @@ const file_control_proto_rawDesc = "" +
 	"\x14unhealthy_partitions\x18\b \x01(\rR\x13unhealthyPartitions\x123\n" +
 	"\x15leaderless_partitions\x18\t \x01(\rR\x14leaderlessPartitions\x12\x14\n" +
 	"\x05moves\x18\n" +
-	" \x01(\rR\x05moves\x12\x18\n" +
+	" \x01(\rR\x05moves\x12\x1a\n" +
+	"\bin_doubt\x18\x80\x01 \x01(\bR\ainDoubt\x12\x18\n" +
 	"\awaiting\x18\v \x03(\tR\awaiting\x122\n" +
 	"\tprocesses\x18Z \x03(\v2\x14.heatsink.v1.ProcessR\tprocesses\x12.\n" +
 	"\atraffic\x18[ \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12-\n" +

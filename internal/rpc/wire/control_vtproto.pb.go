@@ -735,6 +735,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.AgreedMs = m.AgreedMs
 	r.Founding = m.Founding
 	r.Level = m.Level
+	r.Cluster = m.Cluster
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
 		for k, v := range rhs {
@@ -1256,6 +1257,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.UnhealthyPartitions = m.UnhealthyPartitions
 	r.LeaderlessPartitions = m.LeaderlessPartitions
 	r.Moves = m.Moves
+	r.InDoubt = m.InDoubt
 	r.Traffic = m.Traffic.CloneVT()
 	r.UnavailableTables = m.UnavailableTables
 	r.RefusedTables = m.RefusedTables
@@ -2656,6 +2658,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 	if this.Founding != that.Founding {
 		return false
 	}
+	if this.Cluster != that.Cluster {
+		return false
+	}
 	if this.Level != that.Level {
 		return false
 	}
@@ -3526,6 +3531,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.InDoubt != that.InDoubt {
+		return false
 	}
 	if !this.Repairs.EqualVT(that.Repairs) {
 		return false
@@ -6042,6 +6050,14 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.Founding != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
@@ -7798,6 +7814,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x9a
 	}
+	if m.InDoubt {
+		i--
+		if m.InDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.BackupsHeldUp) > 0 {
 		for iNdEx := len(m.BackupsHeldUp) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.BackupsHeldUp[iNdEx])
@@ -9374,6 +9402,9 @@ func (m *Changes) SizeVT() (n int) {
 	if m.Founding != 0 {
 		n += 10
 	}
+	if m.Cluster != 0 {
+		n += 10
+	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
@@ -10050,6 +10081,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.InDoubt {
+		n += 3
 	}
 	if m.Repairs != nil {
 		l = m.Repairs.SizeVT()
@@ -16011,6 +16045,16 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 370:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
@@ -20390,6 +20434,26 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BackupsHeldUp = append(m.BackupsHeldUp, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 128:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDoubt = bool(v != 0)
 		case 131:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Repairs", wireType)
