@@ -132,6 +132,7 @@ wrong answers don't suffer from that. Latencies do.
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [cells](cells.md): pools that lend to each other, and tables kept to a part of a large cluster
 - [client-limits](client-limits.md): whom to evict when connections or memory run short
+- [room-for-answers](room-for-answers.md): an answer is whole or is refused before it begins, and keys and tables share the memory
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
 - [false-reports](false-reports.md): control calls back before a report changes the catalog
 - [console](console.md)

@@ -1,6 +1,6 @@
 # Every limit on a request
 
-[Security](../docs/security.md) gives the few limits that an honest client may meet. This is the whole list as it was in 0.3, with what is not bounded yet. [Client limits](client-limits.md) has the reasons.
+[Security](../docs/security.md) gives the few limits that an honest client may meet. This is the whole list as it was in 0.3, with what is not bounded yet. [Client limits](client-limits.md) has the reasons. The limits on responses have since been [replaced](room-for-answers.md).
 
 ## Signatures and revoked keys
 

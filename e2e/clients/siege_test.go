@@ -79,12 +79,22 @@ func TestOneClientCannotStopARouter(t *testing.T) {
 			first := besiege(t, manifest.SecretKey, "GetItem", gets[:1], 1<<20)
 			response, err := http.ReadResponse(bufio.NewReader(first[0]), nil)
 			Check(t, err)
+			answers, held := []*http.Response{response}, response.ContentLength
 			for _, conn := range besiege(t, manifest.SecretKey, "GetItem", gets[1:], 1<<20) {
-				_, _ = conn.Read(make([]byte, 1)) // its response has been made
+				answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+				Check(t, err)
+				if answers = append(answers, answer); answer.StatusCode == http.StatusOK {
+					held += answer.ContentLength
+				}
 			}
-			time.Sleep(time.Second) // an evicted client has a moment in which to read
-			if _, err := io.Copy(io.Discard, response.Body); err == nil {
-				t.Error("the oldest unread response was still held")
+			if held > 256<<20 {
+				t.Errorf("%d MiB of answers were begun, and none has been read", held>>20)
+			}
+			time.Sleep(time.Second) // longer than an evicted client has in which to read
+			for _, answer := range answers {
+				if _, err := io.Copy(io.Discard, answer.Body); err != nil {
+					t.Errorf("a %s was cut short: %v", answer.Status, err)
+				}
 			}
 		})
 		return nil

@@ -23,6 +23,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1004](d1004-a-throttled-retrys-copy-is-stored.md) | a copy of a throttled retry was stored, if the retry had the earlier date | fixed |
 | [D1005](d1005-a-write-rejected-for-its-date-is-stored.md) | a write that was rejected for its UUIDv7's date was stored seconds later | fixed |
 | [D1006](d1006-a-claim-skipped-after-a-split.md) | after a split, three reused tokens in four committed a second transaction | fixed |
+| [D1007](d1007-large-answers-are-cut-short.md) | a dozen large reads at once got 200s that were cut short | fixed |
 | [D1260](d1260-denials-that-end-early.md) | a merge or a storm could end a denial early | fixed |
 | [D700](d700-a-reader-skips-records.md) | a stream's reader can skip records without an error | fixed |
 | [D711](d711-a-word-before-the-logs-are-read.md) | `trust-disks` could pass an old copy of the catalog in a process's first moments | fixed |
@@ -137,6 +138,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [H28](h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
 | [a batch's retry](retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
 | [H1000](h1000-a-new-secret-is-rejected.md) | a new secret was rejected at first, if its ID had been used before | fixed |
+| [H1001](h1001-slow-readers-stop-every-page.md) | four slow readers stopped every other table's pages | fixed |
 | [H1009](h1009-an-import-lists-the-whole-bucket.md) | importing one file made control list the whole bucket | fixed |
 | [H1010](h1010-an-odd-name-stops-an-import.md) | another object's odd name made an import fail | fixed |
 | [H1103](h1103-an-export-cant-be-imported.md) | an export with one unusual item couldn't be imported | fixed |

@@ -37,6 +37,7 @@ type call struct {
 	work    int          // that decoding and sending it takes
 	account account
 	deposit deposit
+	space   space
 	pause   time.Duration // from its start, before which its response is not sent
 
 	// What a call that begins again needn't repeat, or mustn't.
@@ -104,6 +105,7 @@ func (s *Server) newCall(x *httpd.Exchange) *call {
 		c.clientGone = func() bool { return c.http.ClientGone() }
 	}
 	c.server, c.http, c.start, c.body, c.out = s, x, x.Arrived, x.Body, x.Out
+	c.space = space{room: s.room, http: x, table: &c.table}
 	return c
 }
 
@@ -137,10 +139,16 @@ func (c *call) run(step func(*call) error) (answered bool) {
 	if err != nil && c.mayHaveWritten && !(ok && failed.kind == kindInternal) {
 		err = errWriteUnknown
 	}
+	var result outcome
+	if c.route != nil || err != nil { // a page has been served as it is
+		result = c.respond(err)
+	}
+	if !c.space.settle() {
+		c.out = c.space.discard()
+		result = c.respond(c.route.noRoom())
+	}
 	if c.route != nil {
-		c.route.meter.record(c.respond(err), c.start)
-	} else if err != nil {
-		c.respond(err)
+		c.route.meter.record(result, c.start)
 	}
 	c.leaveLane() // only now, since a failed condition's response may have an item too
 	c.dischargeBody()

@@ -93,7 +93,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		}
 		return err
 	}
-	s.route(op.Target, route{answer: run, needs: op.Needs})
+	s.route(op.Target, route{answer: run, needs: op.Needs, changes: op.Changes})
 	if !op.Changes {
 		s.views[op.Target] = run
 	}

@@ -24,10 +24,7 @@ const (
 	leastPause = 20 * time.Millisecond
 )
 
-var (
-	errPageLate   = &refusal{reason: wire.Refusal_BUSY, detail: "The page could not be read in time. A retry goes on with it"}
-	errPageNoRoom = &refusal{reason: wire.Refusal_BUSY, detail: "The router has no room for the page just now"}
-)
+var errPageLate = &refusal{reason: wire.Refusal_BUSY, detail: "The page could not be read in time. A retry goes on with it"}
 
 // A pager fills one page of a Query or a Scan from as many reads as it takes, and then has the budget charged for it.
 //
@@ -158,7 +155,7 @@ func (p *pager) fill() error {
 		}
 	}
 	if !p.latest.Unpaid {
-		return nil
+		return p.holdPage() // now, so that a retry needn't pay again
 	}
 	reply, err := p.await(p.first.Payment(p.units()), p.start.Add(paymentTimeout))
 	if err != nil {
@@ -238,8 +235,12 @@ func (p *pager) accept(result *wire.ReadResult, work int) error {
 // prepareToWait gives up the call's lane, and counts what it has read against the router's memory.
 func (p *pager) prepareToWait() error {
 	p.leaveLane()
-	if p.http.Out = p.out; p.latest != nil && !p.http.HoldOut() {
-		return errPageNoRoom
+	return p.holdPage()
+}
+
+func (p *pager) holdPage() error {
+	if !p.space.hold(cap(p.out)) {
+		return errNoRoom
 	}
 	return nil
 }

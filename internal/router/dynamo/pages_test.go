@@ -223,7 +223,7 @@ func (d *door) fillWithLongNumbers(items int) {
 }
 
 func TestAPageThatARouterHasNoRoomToHoldIsRefused(t *testing.T) {
-	d := openDoorWith(t, Config{}, func(s *Server) { s.http.Limits.Responses = 4 << 20 })
+	d := openDoorWith(t, Config{}, func(s *Server) { s.room.most = 4 << 20 })
 	d.fillWithLongNumbers(10)
 	d.call("Scan", `{'TableName':'players'}`).fails(503, "ServiceUnavailable", "no room")
 }

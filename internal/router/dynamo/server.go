@@ -48,7 +48,6 @@ var limits = httpd.Limits{
 	FirstRequest: 500 * time.Millisecond,
 	Body:         maxBody,
 	Bodies:       512 << 20,
-	Responses:    256 << 20,
 	Transfer:     30 * time.Second,
 	Idle:         5 * time.Minute, // outlasts the SDKs' own, so that they don't reuse a connection as we close it
 	Drain:        itemTimeout + time.Second,
@@ -114,6 +113,7 @@ type Server struct {
 	callers  callers
 	bodies   bodies
 	doubted  bodies // whose signatures may be of a secret that is yet to be heard of
+	room     *room
 	waste    waste
 	metrics  metrics
 	auditor  auditor
@@ -134,17 +134,18 @@ type Server struct {
 
 // A route is one kind of call.
 type route struct {
-	answer func(*call) error
-	needs  Right
-	quick  bool // it can begin on an event loop
-	meter  *meter
+	answer  func(*call) error
+	needs   Right
+	changes bool // it is no call for items, and may have an effect
+	quick   bool // it can begin on an event loop
+	meter   *meter
 }
 
 // NewServer returns a server with DynamoDB's calls for items. Packages admin and inspect add the others.
 func NewServer(config Config, backend Backend, registry prometheus.Registerer) (*Server, error) {
 	cores := cmp.Or(config.Cores, runtime.GOMAXPROCS(0))
 	s := &Server{
-		backend: backend, lanes: newLanes(cores), pacer: newPacer(), ration: newRation(cores), metrics: newMetrics(registry),
+		backend: backend, lanes: newLanes(cores), pacer: newPacer(), ration: newRation(cores), room: newRoom(roomBytes), metrics: newMetrics(registry),
 		callers: callers{byID: map[string]*caller{}}, bodies: bodies{byKey: map[string]int64{}}, doubted: bodies{byKey: map[string]int64{}},
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
 		auditor: newAuditor(), private: config.PrivateNetwork || config.TLSCert != "", needsID: !config.AcceptWritesWithoutID,
@@ -227,6 +228,7 @@ func (c *call) begin() error {
 	if err := c.authenticate(); err != nil {
 		return err
 	}
+	c.space.key = c.caller.Id
 	if err := mayEver(c.caller, c.route.needs); err != nil {
 		return err
 	}

@@ -15,18 +15,21 @@ import (
 // recordOverhead is more than the JSON of a record takes besides its items.
 const recordOverhead = 512
 
-// putPage ends the page early if its JSON grows too large, as a Query's does.
+// roomToEnd returns what it takes to end a page with this record: its key, its images and an iterator.
+func roomToEnd(record *history.Record) int {
+	return 4*recordOverhead + 2*len(record.Key) + record.Old.JSONRoom() + record.New.JSONRoom()
+}
+
+// putPage ends the page early if its JSON grows too large, as a Query's does, or if the router has no room for more.
 func (r *recordsCall) putPage(page stream.Page) {
 	room := 0
 	for i := range page.Records {
 		room += recordOverhead + len(page.Records[i].Old) + len(page.Records[i].New)
 	}
-	r.http.Out = r.out
-	r.http.Reserve(room) // as a rule enough, which saves a copy at each doubling
-	r.out = r.http.Out
+	r.space.grow(&r.out, room) // as a rule enough, which saves a copy at each doubling
 	r.put(`{"Records":[`)
 	for i := range page.Records {
-		if len(r.out) >= pageJSON {
+		if len(r.out) >= pageJSON || i > 0 && !r.space.grow(&r.out, roomToEnd(&page.Records[i])) {
 			page.Next.After, page.Ended, page.CaughtUp = page.Records[i-1].Position, false, false
 			break
 		}

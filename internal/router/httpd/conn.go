@@ -79,6 +79,8 @@ func (c *conn) enter(phase int32) {
 // waited returns the nanoseconds since the phase began, and at least one.
 func (c *conn) waited(now int64) float64 { return float64(max(now-c.since.Load(), 1)) }
 
+func (c *conn) takesAnAnswer() bool { return c.trusted.Load() && c.phase.Load() == writing }
+
 // evict makes the connection's owner close it. A request that is being served is answered first.
 func (c *conn) evict(why error) {
 	c.evicted.Store(&why)
@@ -190,9 +192,6 @@ func (c *conn) beginResponse() {
 	x.format()
 	c.releaseBody()
 	c.answeredOnce, c.heavy, c.delayed = true, x.Heavy, 0
-	if x.heldOut {
-		c.server.roster.responses.hold(c, 0)
-	}
 	if c.hurried.Load() { // that was for the request, and the response has time of its own
 		_ = c.socket.SetWriteDeadline(time.Time{})
 		c.hurried.Store(false)
@@ -203,10 +202,6 @@ func (c *conn) beginResponse() {
 // send waits until the response has gone, and reports whether another request may follow.
 func (c *conn) send() bool {
 	x := c.x
-	if len(x.unsent[1]) > 0 {
-		c.server.roster.responses.hold(c, cap(x.Out))
-		defer c.server.roster.responses.hold(c, 0)
-	}
 	if c.write() != nil || c.polled != nil && c.polled.flush() != nil {
 		return false
 	}

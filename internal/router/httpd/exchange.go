@@ -32,13 +32,14 @@ type Exchange struct {
 	// Onward is the rest of a handler's work, which takes the exchange as a handler that returns false does.
 	// A loop calls it once it has handled the round's other requests, so it is the place to use what all requests share.
 	Onward func()
+	// Sent, unless it is nil, is called once Out has been let go of, whether or not the client took it all.
+	Sent func()
 
 	conn     *conn
 	in       *bufio.Reader
 	taken    int     // the bytes of in that the request is still using
 	large    *[]byte // holds the body, if in can't
 	last     bool    // on its connection
-	heldOut  bool    // Out counts against the limit on responses, though it is still being made
 	fields   []byte  // of the response
 	unsent   [2][]byte
 	outgoing *[]byte // the response's head, and a small body
@@ -90,14 +91,10 @@ func (x *Exchange) BodyMemory() int {
 	return cap(x.Body)
 }
 
-// HoldOut is for a handler that is about to wait with part of its response in Out. It counts that against the limit
-// on responses, or returns false if there is no room. The handler must then end the response without waiting.
-func (x *Exchange) HoldOut() bool {
-	if cap(x.Out) <= BufferBytes {
-		return true
-	}
-	x.heldOut = true
-	return x.conn.server.roster.responses.reserve(x.conn, cap(x.Out))
+// Discard drops what has been made of the response, so that another can take its place.
+func (x *Exchange) Discard() {
+	x.releaseOut()
+	x.Status, x.Out, x.fields = 0, x.Out[:0], x.fields[:0]
 }
 
 // AddField adds a header field to the response.
@@ -191,6 +188,7 @@ func (x *Exchange) format() {
 	}
 	if len(body) <= BufferBytes {
 		head, body = append(head, body...), nil
+		x.releaseOut() // an error may have taken the place of something large
 	}
 	*x.outgoing, x.unsent = head, [2][]byte{head, body}
 }
@@ -214,7 +212,9 @@ func (x *Exchange) releaseOut() {
 // reset readies the exchange for its connection's next request.
 func (x *Exchange) reset() {
 	_, _ = x.in.Discard(x.taken) // they are buffered
-	x.releaseOut()
+	if x.releaseOut(); x.Sent != nil {
+		x.Sent()
+	}
 	if x.outgoing != nil {
 		outgoing.Put(x.outgoing)
 	}

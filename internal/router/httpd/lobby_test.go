@@ -186,7 +186,7 @@ func TestAStrangerThatIsEvictedForItsMemoryWaitsForNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newStranger()
 		r := c.server.roster
-		c.enter(r.bodies.during)
+		c.enter(reading)
 		var woke atomic.Bool
 		go func() {
 			c.takeTurn(1)

@@ -29,12 +29,12 @@ const (
 // A limit that turned newcomers away would give the whole router to whoever reached it first. So
 // at a limit the roster evicts, and chooses so that a client that is being served has nothing to fear.
 type roster struct {
-	limits            Limits
-	slots             []atomic.Pointer[conn]
-	free              chan int32   // slots
-	strangers         atomic.Int64 // connections that aren't trusted
-	bodies, responses budget
-	turns             *lane.Lane
+	limits    Limits
+	slots     []atomic.Pointer[conn]
+	free      chan int32   // slots
+	strangers atomic.Int64 // connections that aren't trusted
+	bodies    budget
+	turns     *lane.Lane
 
 	mu       sync.Mutex
 	byClient map[netip.Addr]int
@@ -45,8 +45,7 @@ func newRoster(limits Limits, files int) *roster {
 	slog.Debug("clients' connections are bounded", "files", files, "connections", room)
 	r := &roster{limits: limits, slots: make([]atomic.Pointer[conn], room), free: make(chan int32, room), byClient: map[netip.Addr]int{}}
 	r.turns = lane.New(max(1, limits.Turns), 0)
-	r.bodies = budget{roster: r, most: limits.Bodies, during: reading, held: map[*conn]int64{}}
-	r.responses = budget{roster: r, most: limits.Responses, during: writing, held: map[*conn]int64{}}
+	r.bodies = budget{roster: r, most: limits.Bodies, held: map[*conn]int64{}}
 	for slot := range int32(room) {
 		r.free <- slot
 	}
@@ -127,6 +126,7 @@ func (r *roster) few() int { return max(1, min(len(r.slots), r.limits.Strangers)
 
 // evictSilent evicts those that have been silent longest, and strangers rather than trusted connections.
 // But every connection begins as a stranger, so a few are always left to prove themselves, and each has the time to.
+// An answer to a trusted one is cut short only if nobody else could make way.
 func (r *roster) evictSilent() {
 	few, now := r.few(), sinceStart()
 	trustedToo := len(r.free) == 0 && r.strangers.Load() < int64(2*few)
@@ -136,6 +136,9 @@ func (r *roster) evictSilent() {
 		}
 		return c.waited(now)
 	})
+	if others := slices.DeleteFunc(slices.Clone(victims), (*conn).takesAnAnswer); len(others) > 0 {
+		victims = others
+	}
 	for _, c := range victims[:min(few, len(victims))] {
 		c.evict(ErrCrowded)
 	}
@@ -198,14 +201,13 @@ func (r *roster) dismiss(c *conn) bool {
 	return true
 }
 
-// A budget bounds the memory of large bodies, or of large responses.
+// A budget bounds the memory of large bodies.
 //
 // When it is spent, it evicts by bytes held times the time for which the client has kept the router waiting.
 // A request that arrives at the speed of the network is the last to go, however many others are stalled.
 type budget struct {
 	roster *roster
 	most   int64
-	during int32 // the phase in which a holder waits for its client
 
 	mu   sync.Mutex
 	used int64
@@ -225,7 +227,7 @@ func (b *budget) hold(c *conn, bytes int) {
 	}
 	now := sinceStart()
 	for _, victim := range b.roster.worstFirst(func(c *conn) float64 {
-		if c.phase.Load() != b.during {
+		if c.phase.Load() != reading {
 			return 0
 		}
 		return float64(b.held[c]) * c.waited(now)
@@ -236,19 +238,6 @@ func (b *budget) hold(c *conn, bytes int) {
 		b.forget(victim) // it is about to let go
 		victim.evict(ErrNoMemory)
 	}
-}
-
-// reserve is hold for a connection that is being served, and so can't be evicted. It evicts nobody, and leaves half of the budget to those who can be.
-func (b *budget) reserve(c *conn, bytes int) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.forget(c)
-	if b.used+int64(bytes) > b.most/2 {
-		return false
-	}
-	b.held[c] = int64(bytes)
-	b.used += int64(bytes)
-	return true
 }
 
 func (b *budget) forget(c *conn) {

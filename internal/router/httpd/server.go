@@ -4,8 +4,9 @@
 // came just before it. Here an event loop reads all the sockets that are ready and shows each request to the
 // handler, which sends the ordinary ones on. Those that it refuses are answered afterwards, and their connections are read last (loop.go, backlog.go).
 //
-// And no client can use it up. When connections or memory run short, the clients that have kept the
+// And no client can use it up. When connections or memory for bodies run short, the clients that have kept the
 // router waiting longest are told so and cut off, and the newcomer is served (roster.go).
+// A response can't be taken back once it has begun, so it is the handler that must bound those.
 // Connections that have yet to prove themselves take turns on a few of the cores (turns.go), and past a limit wait to begin (lobby.go).
 //
 // A loop does only what is quick: a small request of the form that SDKs send (parse.go), from a connection
@@ -45,8 +46,7 @@ type Limits struct {
 	Turns                int           // strangers, pages and pipelined requests that may be computed at once; one at least
 	ConnectionsPerClient int           // from one IP address; zero for no limit
 	Body                 int           // bytes
-	// Bodies and Responses are the bytes that may be held for those too large for their connection's own buffer.
-	Bodies, Responses int64
+	Bodies               int64         // the bytes that may be held for those too large for their connection's own buffer
 
 	Transfer time.Duration // to send a request, or to take a response
 	Idle     time.Duration // between requests, for a trusted connection

@@ -26,7 +26,7 @@ import (
 // patience is for what should happen at once.
 const patience = 30 * time.Second
 
-var roomy = Limits{Connections: 256, Strangers: 256, Body: 4 << 20, Bodies: 64 << 20, Responses: 64 << 20, Transfer: time.Minute, Idle: time.Minute, Drain: patience}
+var roomy = Limits{Connections: 256, Strangers: 256, Body: 4 << 20, Bodies: 64 << 20, Transfer: time.Minute, Idle: time.Minute, Drain: patience}
 
 // echo answers with the body, repeated as often as the header X-Times says. It trusts every request
 // without X-Stranger, and answers later, from another goroutine, those with X-Later.
@@ -130,7 +130,7 @@ func open(t *testing.T, s *Server) *site {
 		for c := range s.roster.all {
 			t.Errorf("a connection was left open, in phase %d", c.phase.Load())
 		}
-		if held := s.roster.bodies.used + s.roster.responses.used; held != 0 {
+		if held := s.roster.bodies.used; held != 0 {
 			t.Errorf("%d bytes are still held", held)
 		}
 	})
@@ -369,22 +369,47 @@ func TestIdleTrustedConnectionsMakeWayToo(t *testing.T) {
 	})
 }
 
-func TestUnreadResponsesGiveWayToOneThatIsRead(t *testing.T) {
-	const megabytes, hoarders = 8, 6
+func TestAResponseIsLetGoWhetherItsClientReadsOrLeaves(t *testing.T) {
+	const response = 8 << 20
+	for _, reads := range []bool{true, false} {
+		t.Run(fmt.Sprint(reads), func(t *testing.T) {
+			var sent sync.Map // by the test's name
+			everyWay(t, roomy, func(x *Exchange) bool {
+				if done, ok := sent.Load(string(x.Header.Get("x-test"))); ok {
+					x.Sent = func() { close(done.(chan struct{})) }
+				}
+				return echo(x)
+			}, func(t *testing.T, s *site) {
+				done := make(chan struct{})
+				sent.Store(t.Name(), done)
+				c := s.trusted().send(post("x", fmt.Sprint("X-Times: ", response), "X-Test: "+t.Name()))
+				if c.in.Peek(1); reads {
+					c.expect(200, strings.Repeat("x", response))
+				} else {
+					c.Close()
+				}
+				select {
+				case <-done:
+				case <-time.After(patience):
+					t.Error("the handler was never told")
+				}
+			})
+		})
+	}
+}
+
+func TestAResponseIsNotCutShortWhileIdleConnectionsCanMakeWay(t *testing.T) {
+	const response = 8 << 20
 	limits := roomy
-	limits.Responses = 3 * megabytes << 20
+	limits.Connections = 32
 	everyWay(t, limits, echo, func(t *testing.T, s *site) {
-		piece := strings.Repeat("x", 1<<10)
-		request := post(piece, fmt.Sprint("X-Times: ", megabytes<<10))
-		for range hoarders {
-			s.trusted().send(request).in.Peek(1)
+		slow := s.trusted().send(post("x", fmt.Sprint("X-Times: ", response)))
+		slow.in.Peek(1)
+		for range 2 * limits.Connections {
+			s.trusted()
 		}
-		s.trusted().send(request).expect(200, strings.Repeat(piece, megabytes<<10))
-		for began := time.Now(); len(s.roster.slots)-len(s.roster.free) > 3; time.Sleep(time.Millisecond) {
-			if time.Since(began) > patience {
-				t.Fatal("more responses are held than the budget has room for")
-			}
-		}
+		time.Sleep(2 * lastWordsTimeout)
+		slow.expect(200, strings.Repeat("x", response))
 	})
 }
 
