@@ -114,7 +114,7 @@ func (s *stream) seek(ctx context.Context, shard, kind, sequence string) (string
 	return out.ShardIterator, err
 }
 
-// begin makes the position that of the stream's present end. A shard that is listed as closed may still be taking its last records.
+// begin makes the position that of the stream's present end. In release 0.5, a shard that is listed as closed may still be taking its last records.
 func (s *stream) begin(ctx context.Context) error {
 	status, shards, err := s.list(ctx)
 	for err == nil && (status == "ENABLING" || status == "ENABLED" && len(shards) == 0) && wait.For(ctx, soonestListing) {

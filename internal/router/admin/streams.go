@@ -150,8 +150,9 @@ func (d *shardDescription) matches(in *request.DescribeStream) bool {
 	return d.ShardId > in.ExclusiveStartShardId && (in.ShardFilter == nil || in.ShardFilter.ShardId == d.ParentShardId)
 }
 
-// shardsOf yields a stream's shards in the order of their IDs. One is shown as closed only together with
-// its children, or once the stream is DISABLED, since some consumers would look for them without end.
+// shardsOf yields a stream's shards in the order of their IDs. One is shown as closed only once every partition has left its era,
+// since a consumer that begins at LATEST passes over those that are. Its children are listed at once: it may end before then, and
+// its consumers must find them.
 func shardsOf(s *wire.Stream) iter.Seq[shardDescription] {
 	return func(yield func(shardDescription) bool) {
 		for i, era := range s.Eras {
@@ -161,7 +162,7 @@ func shardsOf(s *wire.Stream) iter.Seq[shardDescription] {
 					d.ParentShardId = stream.ShardID(s.Eras[i-1], stream.Parent(s.Eras[i-1], era, index))
 				}
 				starting, ending := stream.ShardOf(era, index).Sequences()
-				if d.SequenceNumberRange.StartingSequenceNumber = starting; era != s.LastEra() || s.Status == wire.Stream_DISABLED {
+				if d.SequenceNumberRange.StartingSequenceNumber = starting; era.EndedStampMs != 0 {
 					d.SequenceNumberRange.EndingSequenceNumber = ending
 				}
 				if !yield(d) {
