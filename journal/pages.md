@@ -34,6 +34,8 @@ A small page that takes one read pays in that read, so the usual `Query` still t
 
 The risk is work that no budget pays for. It is bounded by the ceiling, by keeping a refused page for its retry, and by a check before a page's first read: the budget's level must be that at which hot keys are served, and under 30 s of the budget may be waiting on that node.
 
+Those reads were of different moments, which was [D1008](bugs/d1008-a-page-of-several-moments.md). From level 6 a partition is read once, and its ceiling is paid in instalments of the same size.
+
 ## Empty partitions
 
 A page can't end among them, and a table may have 10,000. One at a time, at 2 ms each, they would outlast three attempts. So a `Scan` that has crossed partitions with little in them reads up to 16 at once, by the router's map.

@@ -8,7 +8,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A page of a Query or a Scan takes one read or several. Each read is charged to its partition's ceiling.
+// A page of a Query or a Scan takes one read in each partition, and is charged to that one's ceiling: at once, or if it is large in instalments.
 // The budget is charged once, for the whole page, just before the router sends it. So the budget pays for no page that is then refused,
 // and the 110% holds for what clients receive. See journal/pages.md.
 
@@ -30,7 +30,7 @@ type step uint8
 const (
 	whole   step = iota // both: it is for an item, or for a small page that takes one read
 	opening             // the ceiling, for a page's first read. It is refused if the budget is unlikely to pay for the page
-	reading             // the ceiling, for a later read
+	reading             // the ceiling, for a later read or an instalment
 	paying              // the budget, for a page that has been read
 )
 
@@ -39,7 +39,7 @@ func stepOf(req *wire.Request) step {
 	switch {
 	case req.PageStep == wire.PageStep_PAYMENT:
 		return paying
-	case req.PageStep == wire.PageStep_LATER_READ:
+	case req.PageStep == wire.PageStep_LATER_READ, req.PageStep == wire.PageStep_INSTALMENT:
 		return reading
 	case req.Kind == wire.Request_SCAN:
 		return opening
@@ -56,16 +56,20 @@ type pageLine struct {
 	units float64
 }
 
+// instalment is the most that a page pays a ceiling at once. More would be a large item to it.
+func instalment(ceiling uint64) uint64 {
+	return max(min(ceiling/4, 1<<10), min(leastQueryUnits, ceiling))
+}
+
 // PageLimits returns the limits of a read that has been admitted.
 func (t *Table) PageLimits(now time.Duration, tk *Ticket) budget.PageLimits {
 	limits := budget.PageLimitsOf(t.settings.GetReadBudget(), t.settings.GetCeiling())
-	ceiling := t.settings.GetCeiling()
-	units := min(ceiling/4, 1<<10)    // more would be a large item to the ceiling
+	units := instalment(t.settings.GetCeiling())
 	if tk.step == whole && !tk.scan { // a hot key's Query can't wait for the ceiling to fill
-		units = min(units, uint64(tk.partition.ceiling.Spare(now, float64(tk.Units))))
+		units = min(units, max(leastQueryUnits, uint64(tk.partition.ceiling.Spare(now, float64(tk.Units)))))
 		limits.SmallUnits = max(limits.SmallUnits, leastQueryUnits)
 	}
-	limits.ReadBytes = int(max(units, min(leastQueryUnits, ceiling))) * item.ReadUnitBytes
+	limits.ReadBytes = int(units) * item.ReadUnitBytes
 	return limits
 }
 

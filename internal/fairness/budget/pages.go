@@ -25,6 +25,13 @@ type PageLimits struct {
 	// These only say how it is read and paid for.
 	ReadBytes  int    // one read stops before an item that would pass this, unless that is its first
 	SmallUnits uint32 // a read that is the whole page, and costs no more, pays for it
+	PaidUnits  uint32 // if not zero, all that the ceiling has been paid. The read owes the rest, but for its largest item
+}
+
+// Uncut returns the limits for a read that was cut at ReadBytes, has paid the ceiling so many units, and is to be made again in one piece.
+func (l PageLimits) Uncut(paid uint32) PageLimits {
+	l.ReadBytes, l.SmallUnits, l.PaidUnits = l.MostBytes, 0, paid
+	return l
 }
 
 // PageLimitsOf returns those that follow from a table's read budget and the ceiling.

@@ -64,7 +64,7 @@ func (g *Group[W]) Grants(reply *wire.Reply) iter.Seq2[W, uint32] {
 
 // Sharable reports whether one answer to the request can serve all who make the same. A page's payment is each client's own.
 func Sharable(req *wire.Request) bool {
-	return req.Kind == wire.Request_GET && req.Step == nil || req.Kind == wire.Request_QUERY && req.PageStep != wire.PageStep_PAYMENT
+	return req.Kind == wire.Request_GET && req.Step == nil || req.Kind == wire.Request_QUERY && !req.OnlyPays()
 }
 
 // An item is all that a read's answer depends on. For a Query that includes its range, index and limit, and how far

@@ -48,11 +48,16 @@ func ReadRange(r store.Engine, desc *wire.Descriptor, req *wire.Request, walk *c
 	}
 	isWhole := req.PageStep == wire.PageStep_FIRST_READ && (result.Stop == wire.ReadResult_END || result.Stop == wire.ReadResult_FULL)
 	result.PageBytes, result.Unpaid = uint32(limits.Bytes), !isWhole || item.ReadUnits(int(result.Bytes)) > limits.SmallUnits
-	return outcomeOf(result), true
+	if units := item.ReadUnits(int(result.Bytes)); limits.PaidUnits > 0 {
+		result.OwedUnits = units - min(units, max(limits.PaidUnits, item.ReadUnits(p.largest)))
+	}
+	o = outcomeOf(result)
+	o.Cut = result.Stop == wire.ReadResult_MORE && p.enoughBytes == 0
+	return o, true
 }
 
 func outcomeOf(result *wire.ReadResult) Outcome {
-	return Outcome{Body: marshal(result), Units: item.ReadUnits(int(result.Bytes)), Unpaid: result.Unpaid}
+	return Outcome{Body: marshal(result), Units: item.ReadUnits(int(result.Bytes)) - result.OwedUnits, Unpaid: result.Unpaid}
 }
 
 func (p *page) read(engine store.Engine, desc *wire.Descriptor, req *wire.Request) *wire.ReadResult {
@@ -81,6 +86,7 @@ type page struct {
 	limit       int // items; zero for no limit
 	taken       int // the bytes of the page's earlier reads
 	enoughBytes int // if not zero, the item that reaches this is the read's last
+	largest     int // of its items
 	effortLeft  int
 	source      source
 	walk        *cached.Walk
@@ -120,7 +126,7 @@ func (p *page) fill(span store.Span, reverse bool) {
 			return false
 		}
 		p.result.Items, p.result.Bytes = append(p.result.Items, bytes.Clone(next.item)), p.result.Bytes+uint32(next.size)
-		last = append(last[:0], key...)
+		last, p.largest = append(last[:0], key...), max(p.largest, next.size)
 		if p.taken+int(p.result.Bytes) >= p.Bytes || len(p.result.Items) == p.limit {
 			p.result.Stop = wire.ReadResult_FULL
 		}

@@ -42,6 +42,7 @@ type call struct {
 	paced         uint32  // the units that its partition's pace has counted for it
 	awaitedTokens bool    // for however long
 	result        *result // of a read that is waiting to pay its true price
+	wasCut        bool    // of a page's read: it was more than the ceiling takes at once, and its next try reads all
 
 	// Of a write.
 	fellows    fellows

@@ -6,6 +6,7 @@ import (
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/cached"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // read needs no second look at leadership: whatever has been applied here since the
@@ -20,7 +21,7 @@ func (s *server) read(c *call) {
 		readHistory(s, g, c)
 		return
 	}
-	if c.req.PageStep == wire.PageStep_PAYMENT {
+	if c.req.OnlyPays() {
 		s.answer(c, result{g.name.Partition, partition.Outcome{Units: c.ticket.Units}})
 		return
 	}
@@ -49,8 +50,8 @@ func (s *server) readUnlocked(g *group, c *call, place []byte) {
 	j := &readJob{s: s, call: c, holding: holdingOf(g), desc: g.replica.State().Desc}
 	if j.item.Key = place; place != nil {
 		s.host.disk.Begin(&j.item)
-	} else {
-		j.limits = c.admitter.PageLimits(s.now, &c.ticket)
+	} else if j.limits = c.admitter.PageLimits(s.now, &c.ticket); c.wasCut {
+		j.limits = j.limits.Uncut(c.ticket.Units)
 	}
 	if j.walk = partition.WalkOf(c.req.Table, c.req); j.walk != nil {
 		s.host.disk.BeginWalk(j.walk)
@@ -72,11 +73,17 @@ func (s *server) wasRead(c *call, r result) {
 	if c.req.Step != nil && c.req.PageStep == wire.PageStep_LATER_READ { // its transaction has paid the budget for so many
 		r.outcome.Unpaid = r.outcome.Units <= c.req.Units
 	}
-	if c.ticket.Read(r.outcome.Units, r.outcome.Unpaid) {
-		s.answer(c, r)
-		return
+	covered := c.ticket.Read(r.outcome.Units, r.outcome.Unpaid)
+	// A further read would be of another moment, and could meet an index's entry again or miss it. So this one is made again
+	// in one piece, but only once it has been admitted at its price, or a flood could have whole pages read for nothing.
+	again := r.outcome.Cut && s.host.Level().Allows(level.WholeReads)
+	if c.wasCut = c.wasCut || again; !again {
+		if covered {
+			s.answer(c, r)
+			return
+		}
+		c.result = new(r)
 	}
-	c.result = new(r)
 	reprice(s, c, r.outcome.Units)
 }
 

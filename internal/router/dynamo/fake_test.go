@@ -41,14 +41,15 @@ type fakeCluster struct {
 	keys   map[string]*wire.AccessKey
 	tables map[string]*fakeTable
 
-	hot       map[uint64]bool                 // hashes to shed
-	asked     int                             // whether to
-	intercept func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
-	pageUnits uint32
-	budget    uint64 // for reads; it is reported, and not enforced
-	forgotten func(name string)
-	awaitKey  func(id string)
-	deadline  time.Time // of the latest request
+	hot        map[uint64]bool                 // hashes to shed
+	asked      int                             // whether to
+	intercept  func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
+	pageUnits  uint32
+	wholeReads bool   // as from level.WholeReads
+	budget     uint64 // for reads; it is reported, and not enforced
+	forgotten  func(name string)
+	awaitKey   func(id string)
+	deadline   time.Time // of the latest request
 
 	keyedDigests bool // transactions are recorded as below level 4
 }
@@ -224,10 +225,14 @@ func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 		result = partition.Get(stored)
 	} else if r.PageStep == wire.PageStep_PAYMENT {
 		result.Units = r.Units
+	} else if r.PageStep == wire.PageStep_INSTALMENT {
+		result.Units = min(r.Units, t.pageUnits)
 	} else {
 		limits := budget.PageLimitsOf(t.budget, 500)
 		limits.ReadBytes = int(t.pageUnits) * item.ReadUnitBytes
-		result, _ = partition.ReadRange(t.disk, state.Desc, r, nil, limits, math.MaxInt32)
+		if result, _ = partition.ReadRange(t.disk, state.Desc, r, nil, limits, math.MaxInt32); result.Cut && t.wholeReads {
+			result, _ = partition.ReadRange(t.disk, state.Desc, r, nil, limits.Uncut(t.pageUnits), math.MaxInt32)
+		}
 	}
 	if result.Refusal != 0 {
 		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: result.Refusal}

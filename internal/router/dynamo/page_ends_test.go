@@ -35,7 +35,7 @@ func TestPagesAreTheSameWhateverThePartitionsTheLoadAndTheCaller(t *testing.T) {
 			pk, i, i%2 == 1, name, text(random.IntN(size+1)))).is(`{}`)
 	}
 	unsettled := func(r *wire.Request) *wire.Reply {
-		d.pageUnits = 1 + random.Uint32N(60)
+		d.pageUnits, d.wholeReads = 1+random.Uint32N(60), random.IntN(2) == 0
 		if random.IntN(10) == 0 {
 			d.tables["bags"].divide(1 + random.IntN(100))
 		}
@@ -131,4 +131,33 @@ func TestAStockSDKsAttemptsCrossTheMostPartitionsThatATableMayHave(t *testing.T)
 		got = d.call("Scan", `{'TableName':'bags','Select':'COUNT'}`, sdkIDHeader, "one call", sdkCountHeader, fmt.Sprint("attempt=", attempt+1))
 	}
 	got.is(`{'Count':3,'ScannedCount':3}`)
+}
+
+// D1008.
+func TestAPageOfOneReadIsSentOnlyOnceItsCeilingHasBeenPaid(t *testing.T) {
+	d := openDoor(t)
+	d.fill(1, 60, 3000) // 45 units
+	d.with(func() { d.pageUnits, d.wholeReads = 4, true })
+	reads, paid, refused := 0, uint32(0), false
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		switch {
+		case r.PageStep == wire.PageStep_INSTALMENT && paid > 20 && !refused:
+			refused = true
+			return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}
+		case r.PageStep == wire.PageStep_INSTALMENT:
+			paid += min(r.Units, d.pageUnits)
+		case r.PageStep == wire.PageStep_PAYMENT && paid+d.pageUnits != r.Units:
+			t.Errorf("a page of %d units has paid instalments of %d", r.Units, paid)
+		case r.PageStep != wire.PageStep_PAYMENT:
+			reads++
+		}
+		return nil
+	})
+	var page pageAnswer
+	d.callWithRetries("any", "Query", `{'TableName':'bags','ConsistentRead':true`+ofKeyP0+`}`).decode(&page)
+	d.with(func() {
+		if len(page.Items) != 60 || reads != 1 || !refused {
+			t.Errorf("%d items took %d reads; an instalment was refused: %t", len(page.Items), reads, refused)
+		}
+	})
 }

@@ -26,7 +26,8 @@ const (
 
 var errPageLate = &refusal{reason: wire.Refusal_BUSY, detail: "The page could not be read in time. A retry goes on with it"}
 
-// A pager fills one page of a Query or a Scan from as many reads as it takes, and then has the budget charged for it.
+// A pager fills one page of a Query or a Scan, and then has the budget charged for it. From level.WholeReads each partition
+// gives its part in one read, which is thus of one moment. If that is more than its ceiling takes at once, the pager pays the rest.
 //
 // Where the page ends depends on the data, the request and the table's limits alone. Clients count on that: boto's paginators
 // resume by asking for a page again, and many applications look at only one. So every test of whether it is full is made
@@ -49,10 +50,12 @@ type pageProgress struct {
 	stored           uint32 // and as DynamoDB counts them toward a page's size
 	effort           int    // of the filter
 	fetched          uint32 // the units of fetching items for an index's entries
+	owed             uint32 // the units that the latest read has yet to pay its ceiling
+	owedAt           uint64 // the hash that it was sent to
 	lastKey          item.Item
 	latest           *wire.ReadResult // without its items
 	state            pageState
-	piecemeal        bool // an attempt has read only a part of it
+	piecemeal        bool // an attempt has read only a part of it, or paid its ceilings only a part
 }
 
 type pageState uint8
@@ -134,7 +137,7 @@ func (p *pager) attempt() error {
 // What passes for that attempt may be a new call under the same ID. So a strong page keeps only its place in line, and is read again,
 // unless one attempt wasn't enough to read it: then it might never be served.
 func (p *pager) unfinished(key string, opening int) *unfinishedPage {
-	p.piecemeal = p.piecemeal || p.state == pageOpen && p.latest != nil
+	p.piecemeal = p.piecemeal || p.state == pageOpen && p.latest != nil || p.owed > 0
 	if p.page.Strong && !p.piecemeal {
 		return &unfinishedPage{key: key, pageProgress: pageProgress{began: p.began}, out: bytes.Clone(p.out[:opening])}
 	}
@@ -142,12 +145,14 @@ func (p *pager) unfinished(key string, opening int) *unfinishedPage {
 }
 
 func (p *pager) fill() error {
-	for reads := 0; p.state == pageOpen; reads++ {
+	for reads := 0; p.state == pageOpen || p.owed > 0; reads++ {
 		if reads > 0 && time.Until(p.deadline()) < lastRead {
 			return errPageLate
 		}
 		read := p.readOn
-		if p.partitionsWanted() > 1 {
+		if p.owed > 0 {
+			read = p.payInstalment
+		} else if p.partitionsWanted() > 1 {
 			read = p.readAhead
 		}
 		if err := read(); err != nil {
@@ -161,6 +166,11 @@ func (p *pager) fill() error {
 	if err != nil {
 		return err
 	}
+	return p.paid(reply)
+}
+
+// paid takes the reply to a payment or an instalment.
+func (p *pager) paid(reply *wire.Reply) error {
 	if reply.Least > 0 && p.scanned > 1 { // only a page's first item may pass what the budget held as it was read
 		p.state = pageOutgrown
 		return &refusal{reason: reply.Refusal, table: p.table.name, detail: "The table's read budget was lowered while the page was being read. A retry gets a smaller page"}
@@ -170,19 +180,22 @@ func (p *pager) fill() error {
 
 func (p *pager) units() uint32 { return item.ReadUnits(int(p.bytes)) }
 
-// room returns about how many more bytes of items the page can take, so that few are read in vain. It is zero if the leader can tell.
-func (p *pager) room() uint32 {
-	if p.stored <= p.bytes {
-		return 0
+func (p *pager) payInstalment() error {
+	reply, err := p.await(p.first.Instalment(p.owedAt, p.owed), p.deadline())
+	if err != nil {
+		return err
 	}
-	return 1 + uint32(uint64(p.size-p.stored)*uint64(p.bytes)/uint64(p.stored))
+	if reply.Status == wire.Reply_DONE {
+		p.owed -= min(p.owed, max(reply.Units, 1))
+	}
+	return p.paid(reply)
 }
 
 // itemsLeft is zero if there is no Limit.
 func (p *pager) itemsLeft() uint32 { return p.page.Limit - min(p.scanned, p.page.Limit) }
 
 func (p *pager) readOn() error {
-	compiled, err := p.cursor.Compile(p.bytes, p.itemsLeft(), p.room())
+	compiled, err := p.cursor.Compile(p.bytes, p.itemsLeft(), 0)
 	if err != nil {
 		return err
 	}
@@ -227,6 +240,7 @@ func (p *pager) accept(result *wire.ReadResult, work int) error {
 		p.crossed++
 	}
 	err := p.take(result)
+	p.owed, p.owedAt = result.OwedUnits, p.cursor.Hash
 	p.cursor.Advance(result)
 	p.latest, result.Items = result, nil
 	return err
@@ -256,7 +270,8 @@ func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, 
 		p.table.Send(sent, deadline, nil, func(reply *wire.Reply) { replies <- reply })
 		reply := <-replies
 		pause := max(leastPause, time.Duration(reply.RetryAfterMs)*time.Millisecond)
-		if compiled.PageStep == wire.PageStep_LATER_READ && lacksTokens(reply) && pause+lastRead < time.Until(deadline) {
+		begun := compiled.PageStep == wire.PageStep_LATER_READ || compiled.PageStep == wire.PageStep_INSTALMENT
+		if begun && lacksTokens(reply) && pause+lastRead < time.Until(deadline) {
 			time.Sleep(pause)
 			continue
 		}

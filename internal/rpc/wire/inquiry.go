@@ -68,5 +68,10 @@ func (r Refusal) OverALimit() bool {
 	return r == Refusal_HOT_KEY || r == Refusal_PARTITION_CEILING || r == Refusal_TABLE_BUDGET
 }
 
+// OnlyPays reports whether a request reads nothing, and pays for what has been read.
+func (r *Request) OnlyPays() bool {
+	return r.PageStep == PageStep_PAYMENT || r.PageStep == PageStep_INSTALMENT
+}
+
 // TimedOut is the TimeoutMs of a request whose time has run out. Zero would mean that it has no limit.
 const TimedOut = 1

@@ -452,7 +452,7 @@ type RangeRead struct {
 	Reverse       bool                   `protobuf:"varint,3,opt,name=reverse,proto3" json:"reverse,omitempty"`                    // Query only
 	LastHash      uint64                 `protobuf:"fixed64,4,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"` // Scan only; inclusive
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                        // items; zero for no limit
-	MaxBytes      uint32                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`  // if not zero, the read stops with the item that reaches this
+	MaxBytes      uint32                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`  // if not zero, the read stops with the item that reaches this, or sooner. Its items are then of use only if it reads all
 	Taken         uint32                 `protobuf:"varint,120,opt,name=taken,proto3" json:"taken,omitempty"`                      // the bytes that the page already has
 	Index         *IndexRead             `protobuf:"bytes,150,opt,name=index,proto3" json:"index,omitempty"`                       // absent to read the table itself
 	unknownFields protoimpl.UnknownFields
@@ -555,6 +555,7 @@ type ReadResult struct {
 	Invalid       string                 `protobuf:"bytes,6,opt,name=invalid,proto3" json:"invalid,omitempty"`                         // if set, why the request was rejected
 	PageBytes     uint32                 `protobuf:"varint,120,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"` // the size at which the table's pages are full
 	Unpaid        bool                   `protobuf:"varint,121,opt,name=unpaid,proto3" json:"unpaid,omitempty"`                        // the budget hasn't been charged, so the page needs a PAYMENT
+	OwedUnits     uint32                 `protobuf:"varint,900,opt,name=owed_units,json=owedUnits,proto3" json:"owed_units,omitempty"` // the ceiling has yet to be charged so many, so the page needs INSTALMENTs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +646,13 @@ func (x *ReadResult) GetUnpaid() bool {
 	return false
 }
 
+func (x *ReadResult) GetOwedUnits() uint32 {
+	if x != nil {
+		return x.OwedUnits
+	}
+	return 0
+}
+
 var File_item_proto protoreflect.FileDescriptor
 
 const file_item_proto_rawDesc = "" +
@@ -699,7 +707,7 @@ const file_item_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x14\n" +
 	"\x05taken\x18x \x01(\rR\x05taken\x12-\n" +
-	"\x05index\x18\x96\x01 \x01(\v2\x16.heatsink.v1.IndexReadR\x05indexJ\x04\b\a\x10\b\"\xb3\x02\n" +
+	"\x05index\x18\x96\x01 \x01(\v2\x16.heatsink.v1.IndexReadR\x05indexJ\x04\b\a\x10\b\"\xd3\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\x12\x14\n" +
@@ -710,7 +718,9 @@ const file_item_proto_rawDesc = "" +
 	"\ainvalid\x18\x06 \x01(\tR\ainvalid\x12\x1d\n" +
 	"\n" +
 	"page_bytes\x18x \x01(\rR\tpageBytes\x12\x16\n" +
-	"\x06unpaid\x18y \x01(\bR\x06unpaid\"2\n" +
+	"\x06unpaid\x18y \x01(\bR\x06unpaid\x12\x1e\n" +
+	"\n" +
+	"owed_units\x18\x84\a \x01(\rR\towedUnits\"2\n" +
 	"\x04Stop\x12\a\n" +
 	"\x03END\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\r\n" +

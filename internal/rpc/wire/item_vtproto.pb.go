@@ -141,6 +141,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.Invalid = m.Invalid
 	r.PageBytes = m.PageBytes
 	r.Unpaid = m.Unpaid
+	r.OwedUnits = m.OwedUnits
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -337,6 +338,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 		return false
 	}
 	if this.Unpaid != that.Unpaid {
+		return false
+	}
+	if this.OwedUnits != that.OwedUnits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -662,6 +666,13 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwedUnits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedUnits))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Unpaid {
 		i--
 		if m.Unpaid {
@@ -872,6 +883,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if m.Unpaid {
 		n += 3
+	}
+	if m.OwedUnits != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwedUnits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1882,6 +1896,25 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unpaid = bool(v != 0)
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedUnits", wireType)
+			}
+			m.OwedUnits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedUnits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2892,6 +2925,25 @@ func (m *ReadResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unpaid = bool(v != 0)
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedUnits", wireType)
+			}
+			m.OwedUnits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedUnits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

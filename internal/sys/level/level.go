@@ -62,6 +62,7 @@ const (
 
 	// Denials and reads.
 	WholeDenials Level = 6 // a logged denial names its SDK's call, and a merge doesn't hasten its end
+	WholeReads   Level = 6 // a page takes one read in each partition, and pays its ceiling in instalments
 
 	// Admission.
 
@@ -156,7 +157,7 @@ var introduced = map[Level][]string{
 		"Origin.caller_fingerprint", "AccessKey.sessions_ended_s",
 
 		// Denials and reads.
-		"DenialsCommand.Block.has_tries",
+		"DenialsCommand.Block.has_tries", "PageStep.INSTALMENT", "ReadResult.owed_units",
 
 		// Admission.
 

@@ -214,6 +214,13 @@ func (c *Cursor) Payment(units uint32) *wire.Request {
 	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Units: units, HalfPrice: c.page.HalfPrice, PageStep: wire.PageStep_PAYMENT}
 }
 
+// Instalment returns the request that charges a ceiling for a read of the page that was sent to the hash.
+func (c *Cursor) Instalment(hash uint64, owed uint32) *wire.Request {
+	req := c.Payment(owed)
+	req.Hash, req.PageStep = hash, wire.PageStep_INSTALMENT
+	return req
+}
+
 // EndsAt reports whether a Query's key condition allows no key after this one. In an index, items can share a key.
 func (c *Cursor) EndsAt(key item.Key) bool {
 	if c.page.kind != wire.Request_QUERY || c.page.IndexName != "" {
