@@ -26,6 +26,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1007](d1007-large-answers-are-cut-short.md) | a dozen large reads at once got 200s that were cut short | fixed |
 | [D1008](d1008-a-page-of-several-moments.md) | one page of an index had an item twice, or lacked it | fixed |
 | [D1009](d1009-a-closed-shard-takes-records.md) | a shard that was listed as closed took new records, which consumers at `LATEST` missed | fixed |
+| [D1010](d1010-an-old-record-without-its-successor.md) | `TRIM_HORIZON` gave an item's old record, and silently left out its later one | fixed |
 | [D1260](d1260-denials-that-end-early.md) | a merge or a storm could end a denial early | fixed |
 | [D700](d700-a-reader-skips-records.md) | a stream's reader can skip records without an error | fixed |
 | [D711](d711-a-word-before-the-logs-are-read.md) | `trust-disks` could pass an old copy of the catalog in a process's first moments | fixed |

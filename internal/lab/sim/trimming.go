@@ -107,7 +107,7 @@ func (l laggards) follow(t *table, it polling.Iterator, began time.Duration) {
 }
 
 // check wants a page to pass over no row. One that asked for the oldest may pass over those that are old enough.
-// If that led to rows before others which were gone, the later pages may pass over those, and only those.
+// If that led to rows before others which were gone, the later pages may pass over those, and over rows that were old enough by then.
 func (l laggards) check(t *table, it polling.Iterator, page polling.Page, began time.Duration) {
 	h := l.w.histories
 	for _, at := range h.filedIn(t.id, it.Era, it.Hashes()) {
@@ -116,7 +116,7 @@ func (l laggards) check(t *table, it polling.Iterator, page polling.Page, began 
 		}
 		if it.Oldest {
 			h.checkAge(h.era(t.id, it.Era), at, "is not among the oldest")
-		} else if gone := h.era(t.id, it.Era).rows[at].gone; it.ForgivenUs == 0 || gone == 0 || gone > began {
+		} else if row := h.era(t.id, it.Era).rows[at]; it.ForgivenUs == 0 || (row.gone == 0 || row.gone > began) && began-row.logged < h.retention {
 			l.w.breach(HistoryIsKept, "a reader of %s goes from %v to %v, without the row at %v", t.name, it.After, page.Next.After, at)
 		}
 	}

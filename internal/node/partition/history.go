@@ -169,5 +169,6 @@ func joinHistories(left, right *wire.PartitionState) {
 	h.Volumes = append(h.Volumes, theirs.Volumes...)
 	slices.SortStableFunc(h.Volumes, func(a, b *wire.HistoryVolume) int { return cmp.Compare(a.LatestMs, b.LatestMs) })
 	boundVolumes(h)
+	h.OutlivedUs = min(h.OutlivedUs, theirs.OutlivedUs)
 	h.OldestEra, h.LatestUs, h.LastTrimUs = min(h.OldestEra, theirs.OldestEra), max(h.LatestUs, theirs.LatestUs), max(h.LastTrimUs, theirs.LastTrimUs)
 }

@@ -109,6 +109,10 @@ func (p *HistoryPage) cut() {
 // End returns the reply's body. It takes the state as it is after Read, which may have met a later trim. The time is the partition's clock.
 func (p *HistoryPage) End(st *wire.PartitionState, clockMs uint64) []byte {
 	p.result.LastTrimUs, p.result.OldUs = st.History.GetLastTrimUs(), oldThrough(st, clockMs)
+	if p.asked.Era > oldestEraOf(st) && keepsHoldings(st) { // a row that is passed over only for its age could leave its predecessor in that era
+		p.result.OldUs = 0
+	}
+	p.result.Outlived = outlivedAfter(st, p.asked.AfterUs)
 	if p.result.LastTrimUs <= p.asked.ForgivenUs {
 		p.result.TrimmedUs, p.result.TrimmedHome = 0, 0
 	}

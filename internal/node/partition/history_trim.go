@@ -62,13 +62,7 @@ func volumeOfRow(st *wire.PartitionState, firstUs uint64) *wire.HistoryVolume {
 // boundVolumes leaves room for one more, by joining those that are closest in age.
 func boundVolumes(h *wire.HistoryState) {
 	for len(h.Volumes) >= maxVolumes {
-		gap := func(i int) uint64 { return h.Volumes[i+1].LatestMs - h.Volumes[i].LatestMs }
-		at := 0
-		for i := range len(h.Volumes) - 1 {
-			if gap(i) < gap(at) {
-				at = i
-			}
-		}
+		at := closest(len(h.Volumes), func(i int) uint64 { return h.Volumes[i].LatestMs })
 		older, newer := h.Volumes[at], h.Volumes[at+1]
 		newer.FirstUs, newer.LastUs, newer.Bytes = min(older.FirstUs, newer.FirstUs), max(older.LastUs, newer.LastUs), older.Bytes+newer.Bytes
 		if newer.Era = max(cmp.Or(older.Era, h.Era), cmp.Or(newer.Era, h.Era)); newer.Era == h.Era {
@@ -76,6 +70,16 @@ func boundVolumes(h *wire.HistoryState) {
 		}
 		h.Volumes = slices.Delete(h.Volumes, at, at+1)
 	}
+}
+
+// closest takes n rising times, and returns the index of the one that is closest to its successor.
+func closest(n int, time func(int) uint64) (at int) {
+	for i := range n - 1 {
+		if time(i+1)-time(i) < time(at+1)-time(at) {
+			at = i
+		}
+	}
+	return at
 }
 
 // oldestEraOf returns the first era that may still be read.
@@ -169,6 +173,7 @@ func applyTrim(w store.Writer, st *wire.PartitionState, step *wire.TrimStep) {
 		r := run{st.Desc.Table, trimmed.Home, trimmed.Era}
 		if w.DeleteLongSpan(r.span(0, trimmed.ThroughUs)); !trimmed.Unmarked {
 			w.Set(r.key(trimmed.ThroughUs), nil)
+			outlive(st, trimmed.ThroughUs)
 		}
 	}
 	h := st.History
@@ -177,7 +182,11 @@ func applyTrim(w store.Writer, st *wire.PartitionState, step *wire.TrimStep) {
 	}
 	h.Volumes = slices.DeleteFunc(h.Volumes, func(v *wire.HistoryVolume) bool { return trims(step, h, v) })
 	if h.OldestEra = step.OldestEra; len(step.Runs) > 0 {
-		st.TimestampUs++
-		h.LastTrimUs = st.TimestampUs
+		stampTrim(st)
 	}
+}
+
+func stampTrim(st *wire.PartitionState) {
+	st.TimestampUs++
+	st.History.LastTrimUs = st.TimestampUs
 }

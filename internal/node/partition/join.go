@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
@@ -17,6 +19,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	followTTLSetting(w, left)
 	followTTLSetting(w, right)
 
+	held := slices.Concat(holdings(left), holdings(right))
 	joinFeeds(left, right)
 	joinHistories(left, right)
 	joinDedup(left, right)
@@ -36,6 +39,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	}
 	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
 	left.Indexes = wire.AddCounts(left.Indexes, right.Indexes)
+	inheritHoldings(left, held)
 	left.Level, left.FedEpoch = max(left.Level, right.Level), max(left.FedEpoch, right.FedEpoch)
 	left.Pledge = wire.JoinPledges(left.Pledge, right.Pledge)
 }

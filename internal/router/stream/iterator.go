@@ -20,8 +20,8 @@ type Iterator struct {
 	After history.Position
 	// Oldest says that records after the position which have been trimmed are to be skipped. Otherwise they are an error.
 	Oldest bool
-	// ForgivenUs is set if the oldest records that were left came before others that were gone, as wrong clocks can order them.
-	// What had been trimmed by this timestamp is no error.
+	// ForgivenUs is set if the oldest records that were left came before others that were gone, as wrong clocks or a raised retention can leave them.
+	// What had been trimmed by this timestamp is no error, and the records that it had outlived are passed over.
 	ForgivenUs uint64
 	// CaughtUpMs is the date at which a poll that left nothing to read returned it, or zero.
 	CaughtUpMs int64

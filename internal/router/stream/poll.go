@@ -122,7 +122,9 @@ func (p *Poll) Reads() (reads []Read) {
 			read.TickToUs = p.goalUs
 		}
 		body, _ := read.MarshalVT() // generated code, which can't fail
-		reads = append(reads, Read{&wire.Request{Kind: wire.Request_HISTORY, Hash: piece.hashes.First, Body: body, Strong: p.limit == 0 && piece.state == unread}, piece})
+		// A deposed leader's clock is not the latest, and it may not know what a forgiven trim has outlived.
+		strong := piece.state == unread && (p.limit == 0 || p.from.ForgivenUs > after.TimestampUs)
+		reads = append(reads, Read{&wire.Request{Kind: wire.Request_HISTORY, Hash: piece.hashes.First, Body: body, Strong: strong}, piece})
 	}
 	return reads
 }

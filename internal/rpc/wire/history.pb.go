@@ -170,6 +170,8 @@ type HistoryState struct {
 	Images        Images                 `protobuf:"varint,7,opt,name=images,proto3,enum=heatsink.v1.Images" json:"images,omitempty"`     // of its era
 	Shipping      *ShippingState         `protobuf:"bytes,70,opt,name=shipping,proto3" json:"shipping,omitempty"`                         // absent unless rows are filed for recovery
 	LastTrimUs    uint64                 `protobuf:"varint,6,opt,name=last_trim_us,json=lastTrimUs,proto3" json:"last_trim_us,omitempty"` // the timestamp that the last change of its marks took
+	Former        []*Holding             `protobuf:"bytes,900,rep,name=former,proto3" json:"former,omitempty"`                            // in the order of their until_us
+	OutlivedUs    uint64                 `protobuf:"varint,901,opt,name=outlived_us,json=outlivedUs,proto3" json:"outlived_us,omitempty"` // as in a Holding, for the partition's present range
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +262,89 @@ func (x *HistoryState) GetLastTrimUs() uint64 {
 	return 0
 }
 
+func (x *HistoryState) GetFormer() []*Holding {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *HistoryState) GetOutlivedUs() uint64 {
+	if x != nil {
+		return x.OutlivedUs
+	}
+	return 0
+}
+
+// A Holding is a range of hashes that a partition, or one of its ancestors, has filed rows for.
+type Holding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	UntilUs       uint64                 `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`          // the timestamp of its last row
+	OutlivedUs    uint64                 `protobuf:"varint,4,opt,name=outlived_us,json=outlivedUs,proto3" json:"outlived_us,omitempty"` // the rows of these hashes up to here are no younger than one that has been trimmed, whoever holds them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Holding) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Holding) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Holding) GetUntilUs() uint64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+func (x *Holding) GetOutlivedUs() uint64 {
+	if x != nil {
+		return x.OutlivedUs
+	}
+	return 0
+}
+
 // A HistoryVolume stands for the rows that were filed in one stretch of time, and so expire together.
 type HistoryVolume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -274,7 +359,7 @@ type HistoryVolume struct {
 
 func (x *HistoryVolume) Reset() {
 	*x = HistoryVolume{}
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +371,7 @@ func (x *HistoryVolume) String() string {
 func (*HistoryVolume) ProtoMessage() {}
 
 func (x *HistoryVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +384,7 @@ func (x *HistoryVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryVolume.ProtoReflect.Descriptor instead.
 func (*HistoryVolume) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{2}
+	return file_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryVolume) GetFirstUs() uint64 {
@@ -357,7 +442,7 @@ type HistoryRow struct {
 
 func (x *HistoryRow) Reset() {
 	*x = HistoryRow{}
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +454,7 @@ func (x *HistoryRow) String() string {
 func (*HistoryRow) ProtoMessage() {}
 
 func (x *HistoryRow) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +467,7 @@ func (x *HistoryRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
 func (*HistoryRow) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{3}
+	return file_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistoryRow) GetHome() uint64 {
@@ -474,7 +559,7 @@ type HistoryRead struct {
 
 func (x *HistoryRead) Reset() {
 	*x = HistoryRead{}
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +571,7 @@ func (x *HistoryRead) String() string {
 func (*HistoryRead) ProtoMessage() {}
 
 func (x *HistoryRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +584,7 @@ func (x *HistoryRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRead.ProtoReflect.Descriptor instead.
 func (*HistoryRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{4}
+	return file_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryRead) GetEra() uint64 {
@@ -569,19 +654,20 @@ type HistoryResult struct {
 	// In the order of their last records. A row's first records may lie at or before the position, and its last after the clock.
 	Rows []*HistoryRow `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	// If not zero, records after the position are gone, and this is the last of them. There are then no rows.
-	TrimmedUs     uint64 `protobuf:"varint,6,opt,name=trimmed_us,json=trimmedUs,proto3" json:"trimmed_us,omitempty"`
-	TrimmedHome   uint64 `protobuf:"fixed64,7,opt,name=trimmed_home,json=trimmedHome,proto3" json:"trimmed_home,omitempty"`
-	EraDropped    bool   `protobuf:"varint,8,opt,name=era_dropped,json=eraDropped,proto3" json:"era_dropped,omitempty"`    // it is before HistorySettings.oldest_era, so any of its rows may be gone. There are no rows
-	PresentUs     uint64 `protobuf:"varint,9,opt,name=present_us,json=presentUs,proto3" json:"present_us,omitempty"`       // the partition's clock, also if the rows are cut short. The answer knows of every trim up to it
-	LastTrimUs    uint64 `protobuf:"varint,10,opt,name=last_trim_us,json=lastTrimUs,proto3" json:"last_trim_us,omitempty"` // HistoryState's
-	OldUs         uint64 `protobuf:"varint,11,opt,name=old_us,json=oldUs,proto3" json:"old_us,omitempty"`                  // every row up to this timestamp is past the retention
+	TrimmedUs     uint64     `protobuf:"varint,6,opt,name=trimmed_us,json=trimmedUs,proto3" json:"trimmed_us,omitempty"`
+	TrimmedHome   uint64     `protobuf:"fixed64,7,opt,name=trimmed_home,json=trimmedHome,proto3" json:"trimmed_home,omitempty"`
+	EraDropped    bool       `protobuf:"varint,8,opt,name=era_dropped,json=eraDropped,proto3" json:"era_dropped,omitempty"`    // it is before HistorySettings.oldest_era, so any of its rows may be gone. There are no rows
+	PresentUs     uint64     `protobuf:"varint,9,opt,name=present_us,json=presentUs,proto3" json:"present_us,omitempty"`       // the partition's clock, also if the rows are cut short. The answer knows of every trim up to it
+	LastTrimUs    uint64     `protobuf:"varint,10,opt,name=last_trim_us,json=lastTrimUs,proto3" json:"last_trim_us,omitempty"` // HistoryState's
+	OldUs         uint64     `protobuf:"varint,11,opt,name=old_us,json=oldUs,proto3" json:"old_us,omitempty"`                  // every row up to this timestamp is past the retention
+	Outlived      []*Holding `protobuf:"bytes,900,rep,name=outlived,proto3" json:"outlived,omitempty"`                         // those that outlive rows after the position
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryResult) Reset() {
 	*x = HistoryResult{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +679,7 @@ func (x *HistoryResult) String() string {
 func (*HistoryResult) ProtoMessage() {}
 
 func (x *HistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +692,7 @@ func (x *HistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResult.ProtoReflect.Descriptor instead.
 func (*HistoryResult) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryResult) GetLastHash() uint64 {
@@ -686,6 +772,13 @@ func (x *HistoryResult) GetOldUs() uint64 {
 	return 0
 }
 
+func (x *HistoryResult) GetOutlived() []*Holding {
+	if x != nil {
+		return x.Outlived
+	}
+	return nil
+}
+
 // A TrimStep deletes old rows. It is a part of a SweepCommand.
 type TrimStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -698,7 +791,7 @@ type TrimStep struct {
 
 func (x *TrimStep) Reset() {
 	*x = TrimStep{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +803,7 @@ func (x *TrimStep) String() string {
 func (*TrimStep) ProtoMessage() {}
 
 func (x *TrimStep) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +816,7 @@ func (x *TrimStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimStep.ProtoReflect.Descriptor instead.
 func (*TrimStep) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6}
+	return file_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TrimStep) GetRuns() []*TrimStep_Run {
@@ -760,7 +853,7 @@ type TrimStep_Run struct {
 
 func (x *TrimStep_Run) Reset() {
 	*x = TrimStep_Run{}
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +865,7 @@ func (x *TrimStep_Run) String() string {
 func (*TrimStep_Run) ProtoMessage() {}
 
 func (x *TrimStep_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +878,7 @@ func (x *TrimStep_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimStep_Run.ProtoReflect.Descriptor instead.
 func (*TrimStep_Run) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6, 0}
+	return file_history_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *TrimStep_Run) GetHome() uint64 {
@@ -828,7 +921,7 @@ const file_history_proto_rawDesc = "" +
 	"\n" +
 	"oldest_era\x18\x04 \x01(\x04R\toldestEra\x12+\n" +
 	"\x06images\x18\x05 \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x12\x18\n" +
-	"\ashipped\x18F \x01(\bR\ashipped\"\xb1\x02\n" +
+	"\ashipped\x18F \x01(\bR\ashipped\"\x82\x03\n" +
 	"\fHistoryState\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1d\n" +
@@ -839,7 +932,16 @@ const file_history_proto_rawDesc = "" +
 	"\x06images\x18\a \x01(\x0e2\x13.heatsink.v1.ImagesR\x06images\x126\n" +
 	"\bshipping\x18F \x01(\v2\x1a.heatsink.v1.ShippingStateR\bshipping\x12 \n" +
 	"\flast_trim_us\x18\x06 \x01(\x04R\n" +
-	"lastTrimUs\"\x88\x01\n" +
+	"lastTrimUs\x12-\n" +
+	"\x06former\x18\x84\a \x03(\v2\x14.heatsink.v1.HoldingR\x06former\x12 \n" +
+	"\voutlived_us\x18\x85\a \x01(\x04R\n" +
+	"outlivedUs\"o\n" +
+	"\aHolding\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x19\n" +
+	"\buntil_us\x18\x03 \x01(\x04R\auntilUs\x12\x1f\n" +
+	"\voutlived_us\x18\x04 \x01(\x04R\n" +
+	"outlivedUs\"\x88\x01\n" +
 	"\rHistoryVolume\x12\x19\n" +
 	"\bfirst_us\x18\x01 \x01(\x04R\afirstUs\x12\x17\n" +
 	"\alast_us\x18F \x01(\x04R\x06lastUs\x12\x1b\n" +
@@ -870,7 +972,7 @@ const file_history_proto_rawDesc = "" +
 	"\n" +
 	"tick_to_us\x18\a \x01(\x04R\btickToUs\x12\x1f\n" +
 	"\vforgiven_us\x18\b \x01(\x04R\n" +
-	"forgivenUs\"\xe9\x02\n" +
+	"forgivenUs\"\x9c\x03\n" +
 	"\rHistoryResult\x12\x1b\n" +
 	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x04R\aclockUs\x12\x1b\n" +
@@ -887,7 +989,8 @@ const file_history_proto_rawDesc = "" +
 	"\flast_trim_us\x18\n" +
 	" \x01(\x04R\n" +
 	"lastTrimUs\x12\x15\n" +
-	"\x06old_us\x18\v \x01(\x04R\x05oldUs\"\xdd\x01\n" +
+	"\x06old_us\x18\v \x01(\x04R\x05oldUs\x121\n" +
+	"\boutlived\x18\x84\a \x03(\v2\x14.heatsink.v1.HoldingR\boutlived\"\xdd\x01\n" +
 	"\bTrimStep\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.heatsink.v1.TrimStep.RunR\x04runs\x12\x1b\n" +
 	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x12\x1d\n" +
@@ -917,31 +1020,34 @@ func file_history_proto_rawDescGZIP() []byte {
 }
 
 var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_history_proto_goTypes = []any{
 	(Images)(0),             // 0: heatsink.v1.Images
 	(*HistorySettings)(nil), // 1: heatsink.v1.HistorySettings
 	(*HistoryState)(nil),    // 2: heatsink.v1.HistoryState
-	(*HistoryVolume)(nil),   // 3: heatsink.v1.HistoryVolume
-	(*HistoryRow)(nil),      // 4: heatsink.v1.HistoryRow
-	(*HistoryRead)(nil),     // 5: heatsink.v1.HistoryRead
-	(*HistoryResult)(nil),   // 6: heatsink.v1.HistoryResult
-	(*TrimStep)(nil),        // 7: heatsink.v1.TrimStep
-	(*TrimStep_Run)(nil),    // 8: heatsink.v1.TrimStep.Run
-	(*ShippingState)(nil),   // 9: heatsink.v1.ShippingState
+	(*Holding)(nil),         // 3: heatsink.v1.Holding
+	(*HistoryVolume)(nil),   // 4: heatsink.v1.HistoryVolume
+	(*HistoryRow)(nil),      // 5: heatsink.v1.HistoryRow
+	(*HistoryRead)(nil),     // 6: heatsink.v1.HistoryRead
+	(*HistoryResult)(nil),   // 7: heatsink.v1.HistoryResult
+	(*TrimStep)(nil),        // 8: heatsink.v1.TrimStep
+	(*TrimStep_Run)(nil),    // 9: heatsink.v1.TrimStep.Run
+	(*ShippingState)(nil),   // 10: heatsink.v1.ShippingState
 }
 var file_history_proto_depIdxs = []int32{
-	0, // 0: heatsink.v1.HistorySettings.images:type_name -> heatsink.v1.Images
-	3, // 1: heatsink.v1.HistoryState.volumes:type_name -> heatsink.v1.HistoryVolume
-	0, // 2: heatsink.v1.HistoryState.images:type_name -> heatsink.v1.Images
-	9, // 3: heatsink.v1.HistoryState.shipping:type_name -> heatsink.v1.ShippingState
-	4, // 4: heatsink.v1.HistoryResult.rows:type_name -> heatsink.v1.HistoryRow
-	8, // 5: heatsink.v1.TrimStep.runs:type_name -> heatsink.v1.TrimStep.Run
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: heatsink.v1.HistorySettings.images:type_name -> heatsink.v1.Images
+	4,  // 1: heatsink.v1.HistoryState.volumes:type_name -> heatsink.v1.HistoryVolume
+	0,  // 2: heatsink.v1.HistoryState.images:type_name -> heatsink.v1.Images
+	10, // 3: heatsink.v1.HistoryState.shipping:type_name -> heatsink.v1.ShippingState
+	3,  // 4: heatsink.v1.HistoryState.former:type_name -> heatsink.v1.Holding
+	5,  // 5: heatsink.v1.HistoryResult.rows:type_name -> heatsink.v1.HistoryRow
+	3,  // 6: heatsink.v1.HistoryResult.outlived:type_name -> heatsink.v1.Holding
+	9,  // 7: heatsink.v1.TrimStep.runs:type_name -> heatsink.v1.TrimStep.Run
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -956,7 +1062,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

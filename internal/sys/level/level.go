@@ -63,6 +63,7 @@ const (
 	// Denials and reads.
 	WholeDenials Level = 6 // a logged denial names its SDK's call, and a merge doesn't hasten its end
 	WholeReads   Level = 6 // a page takes one read in each partition, and pays its ceiling in instalments
+	Holdings     Level = 6 // a history knows which rows in other partitions its trims have outlived
 
 	// Admission.
 
@@ -158,6 +159,7 @@ var introduced = map[Level][]string{
 
 		// Denials and reads.
 		"DenialsCommand.Block.has_tries", "PageStep.INSTALMENT", "ReadResult.owed_units",
+		"HistoryState.former", "HistoryState.outlived_us", "HistoryResult.outlived",
 
 		// Admission.
 
