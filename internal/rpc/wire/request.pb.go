@@ -30,6 +30,7 @@ const (
 	PageStep_FIRST_READ PageStep = 0
 	PageStep_LATER_READ PageStep = 1
 	PageStep_PAYMENT    PageStep = 2 // no body, and none in the reply: it charges the request's units to the budget, for a page whose reads were unpaid
+	PageStep_INSTALMENT PageStep = 3 // likewise, but it charges the ceiling for a read that owes the request's units. The reply's are as many as it has paid
 )
 
 // Enum value maps for PageStep.
@@ -38,11 +39,13 @@ var (
 		0: "FIRST_READ",
 		1: "LATER_READ",
 		2: "PAYMENT",
+		3: "INSTALMENT",
 	}
 	PageStep_value = map[string]int32{
 		"FIRST_READ": 0,
 		"LATER_READ": 1,
 		"PAYMENT":    2,
+		"INSTALMENT": 3,
 	}
 )
 
@@ -1552,13 +1555,15 @@ const file_request_proto_rawDesc = "" +
 	"\x05Route\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term*7\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term*G\n" +
 	"\bPageStep\x12\x0e\n" +
 	"\n" +
 	"FIRST_READ\x10\x00\x12\x0e\n" +
 	"\n" +
 	"LATER_READ\x10\x01\x12\v\n" +
-	"\aPAYMENT\x10\x02B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\aPAYMENT\x10\x02\x12\x0e\n" +
+	"\n" +
+	"INSTALMENT\x10\x03B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_request_proto_rawDescOnce sync.Once
