@@ -158,7 +158,7 @@ var introduced = map[Level][]string{
 		"Origin.caller_fingerprint", "AccessKey.sessions_ended_s",
 
 		// Denials and reads.
-		"DenialsCommand.Block.has_tries", "PageStep.INSTALMENT", "ReadResult.owed_units",
+		"DenialsCommand.Block.has_tries", "INSTALMENT", "ReadResult.owed_units",
 		"HistoryState.former", "HistoryState.outlived_us", "HistoryResult.outlived",
 
 		// Admission.
