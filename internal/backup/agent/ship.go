@@ -44,6 +44,7 @@ type Shipper struct {
 	Shipped atomic.Uint64
 
 	working sync.Mutex // one call at a time bounds its memory
+	uplink  uplink
 }
 
 // Stop is that of the Agent, for all calls.
@@ -71,8 +72,13 @@ func (s *Shipper) Ship(ctx context.Context, req *wire.ShipRequest) (*wire.ShipRe
 	defer cancel()
 	hold, response := shipped.In(to).NewHold(req), new(wire.ShipResponse)
 	late := time.Now().Add(time.Duration(req.WorkMs) * time.Millisecond)
+	s.uplink.begin(ctx, late)
 	for next := range s.fetchAhead(ctx, req.Orders) {
 		f := <-next
+		if f.err == nil && s.uplink.isSpent() {
+			f.cargo.Close()
+			f.err = errSlowStore
+		}
 		if f.err != nil {
 			response.Shipments = append(response.Shipments, &wire.Shipment{Problem: f.err.Error()})
 			continue
@@ -86,12 +92,15 @@ func (s *Shipper) Ship(ctx context.Context, req *wire.ShipRequest) (*wire.ShipRe
 		response.Shipments = append(response.Shipments, f.cargo.Answer())
 	}
 	if err == nil {
-		err = cmp.Or(ctx.Err(), hold.Flush(ctx))
+		err = cmp.Or(ctx.Err(), s.uplink.flush(ctx, hold))
 	}
 	return response, err
 }
 
-var errStillShipping = errors.New("it is still shipping for an earlier call")
+var (
+	errStillShipping = errors.New("it is still shipping for an earlier call")
+	errSlowStore     = errors.New("the store of backups is too slow to take all its changes in one round")
+)
 
 func (s *Shipper) fetchAhead(ctx context.Context, orders []*wire.ShipOrder) <-chan chan fetched {
 	coming := make(chan chan fetched, ordersAhead)
@@ -112,7 +121,7 @@ func (s *Shipper) fetchAhead(ctx context.Context, orders []*wire.ShipOrder) <-ch
 }
 
 func (s *Shipper) stow(ctx context.Context, hold *shipped.Hold, order *wire.ShipOrder, cargo Cargo, late time.Time) (err error) {
-	size, speed, answer := batchBytes, 1, cargo.Answer()
+	size, speed, answer := min(batchBytes, s.uplink.loadBytes()), 1, cargo.Answer()
 	if time.Now().After(late) {
 		size, speed = lateBatchBytes, haste
 	} else if order.Behind {
@@ -124,6 +133,9 @@ func (s *Shipper) stow(ctx context.Context, hold *shipped.Hold, order *wire.Ship
 			answer.Sections = append(answer.Sections, sections...)
 			s.Shipped.Add(uint64(bytes))
 			err = s.Pay(ctx, (bytes+itemOverhead*len(rows))/speed)
+		}
+		if err == nil && hold.Pending() >= s.uplink.loadBytes() {
+			err = s.uplink.flush(ctx, hold)
 		}
 		return err == nil && time.Now().Before(late)
 	})

@@ -143,6 +143,14 @@ func (h *Hold) AddRows(ctx context.Context, shelf uint32, rows []*wire.HistoryRo
 	return h.packers[shelf].AddRows(ctx, rows)
 }
 
+// Pending returns how many bytes Flush would write.
+func (h *Hold) Pending() (bytes int) {
+	for _, p := range h.packers {
+		bytes += len(p.data)
+	}
+	return bytes
+}
+
 // Flush is that of a Packer.
 func (h *Hold) Flush(ctx context.Context) error {
 	if len(h.packers) == 0 {
