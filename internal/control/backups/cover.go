@@ -28,7 +28,7 @@ type coverage struct {
 	step func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error)
 	note func(error)
 	rank string // see turns.take
-	// calling counts the steps that have had their turn. While there is none, an old failure says nothing of the job.
+	// calling counts the steps that have had their turn.
 	calling atomic.Int32
 
 	// Each hash that isn't done is in one of these.
@@ -38,12 +38,15 @@ type coverage struct {
 
 	ended chan *task
 	steps sync.WaitGroup
+	// failingTook is the longest that a step has taken to fail, since the last that succeeded.
+	failingTook time.Duration
 }
 
 type task struct {
 	address string
 	hashes  keyspace.Range
 	cancel  context.CancelFunc
+	began   time.Time
 	last    uint64
 	err     error
 }
@@ -55,6 +58,7 @@ func (c *coverage) run(ctx context.Context) error {
 	defer c.steps.Wait()
 	defer cancel()
 	var failedAt time.Time
+	var stepFailed bool
 	for pause := firstPause; !c.done(); {
 		err := c.plan(ctx)
 		if status.Code(err) == codes.NotFound {
@@ -65,19 +69,25 @@ func (c *coverage) run(ctx context.Context) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case advanced:
-			pause = firstPause
+			pause, c.failingTook, stepFailed = firstPause, 0, false
 			c.note(nil)
 		case failure != nil: // a step costs the nodes and the store something, and asking for leaders doesn't
-			pause = min(2*pause, longestPause)
+			pause, stepFailed = min(2*pause, longestPause), true
 			fallthrough
 		case err != nil:
 			failedAt = time.Now()
 			c.note(cmp.Or(failure, err))
-		case c.calling.Load() == 0 && time.Since(failedAt) > 2*longestPause:
+		case !failedAt.IsZero() && !stepFailed, c.hasOutlasted(failedAt): // one step may take many minutes, so its end can't be waited for
 			c.note(nil)
 		}
 	}
 	return nil
+}
+
+// hasOutlasted reports whether a failure would have come again by now, if its cause were still there.
+func (c *coverage) hasOutlasted(failedAt time.Time) bool {
+	quiet := time.Since(failedAt) - 2*longestPause
+	return quiet > 0 && (c.calling.Load() == 0 || !failedAt.IsZero() && quiet > 2*c.failingTook)
 }
 
 // gaps returns the hashes that are in none of the segments, which are in order.
@@ -148,6 +158,7 @@ func (c *coverage) work(ctx context.Context, until <-chan time.Time) (advanced b
 			if t.err != nil {
 				c.withdraw(t.address)
 				c.unplanned, failure = append(c.unplanned, t.hashes), t.err
+				c.failingTook = max(c.failingTook, time.Since(t.began))
 				continue
 			}
 			if advanced = true; t.last < t.hashes.Last {
@@ -168,7 +179,7 @@ func (c *coverage) start(ctx context.Context, address string) {
 	}
 	for ; busy < agent.CallsAtOnce && len(c.queued[address]) > 0; busy++ {
 		stepping, cancel := context.WithCancel(ctx)
-		t := &task{address: address, hashes: c.queued[address][0], cancel: cancel}
+		t := &task{address: address, hashes: c.queued[address][0], cancel: cancel, began: time.Now()}
 		c.queued[address], c.tasks[t] = c.queued[address][1:], struct{}{}
 		c.steps.Go(func() {
 			defer cancel()

@@ -105,22 +105,69 @@ func TestAJobThatOnlyWaitsItsTurnIsNotHeldUpByAnOldFailure(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var problem error
 			c := &coverage{note: func(err error) { problem = err }}
-			failure := errNoLeader
+			failure := errors.New("the store gave no answer")
 			c.leaders = func(context.Context) (*keyspace.Map[string], error) {
-				defer func() { failure = nil }()
 				leaders := new(keyspace.Map[string])
 				leaders.Set(keyspace.All, "node")
-				return leaders, failure
+				return leaders, nil
 			}
 			c.step = func(ctx context.Context, _ string, _ keyspace.Range) (uint64, error) {
+				if err := failure; err != nil {
+					failure = nil
+					time.Sleep(time.Minute)
+					return 0, err
+				}
 				c.calling.Add(atANode)
 				<-ctx.Done()
 				return 0, ctx.Err()
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
 			if c.run(ctx); (problem != nil) != (atANode > 0) {
 				t.Errorf("with %d calls at nodes, its problem is %v", atANode, problem)
+			}
+		})
+	}
+}
+
+// H1006. A new table has no leaders at first, and its one step may then take longer than restore-all's patience.
+func TestALongStepIsHeldUpOnlyWhileItKeepsFailing(t *testing.T) {
+	for name, test := range map[string]struct {
+		plans, steps int // that fail
+		failAfter    time.Duration
+		clearWithin  time.Duration // or never
+	}{
+		"a plan fails": {plans: 1, clearWithin: time.Second}, "a step fails": {steps: 1, clearWithin: 30 * time.Second},
+		"the store is silent": {steps: 1000, failAfter: 2*time.Minute + time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+			defer cancel()
+			began, noted, cleared := time.Now(), false, time.Duration(0)
+			c := &coverage{note: func(err error) {
+				if noted = noted || err != nil; noted && err == nil {
+					cleared = cmp.Or(cleared, time.Since(began))
+				}
+			}}
+			c.leaders = func(context.Context) (*keyspace.Map[string], error) {
+				leaders := new(keyspace.Map[string])
+				if leaders.Set(keyspace.All, "a"); test.plans > 0 {
+					test.plans--
+					return nil, errNoLeader
+				}
+				return leaders, nil
+			}
+			c.step = func(ctx context.Context, _ string, _ keyspace.Range) (uint64, error) {
+				c.calling.Add(1)
+				defer c.calling.Add(-1)
+				if test.steps--; test.steps < 0 {
+					<-ctx.Done()
+				}
+				wait.For(ctx, test.failAfter)
+				return 0, errors.New("it has failed")
+			}
+			if _ = c.run(ctx); !noted || cleared > test.clearWithin || cleared == 0 && test.clearWithin > 0 {
+				t.Errorf("when %s, the problem is cleared after %v", name, cleared)
 			}
 		})
 	}
