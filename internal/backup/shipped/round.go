@@ -97,6 +97,13 @@ func (r *Round) Describe(table *wire.Table) {
 	r.entries[table.Id].Table = table
 }
 
+// Resize takes a table's size, by which a restore knows how many partitions to begin with. Zero may mean that no node has reported yet.
+func (r *Round) Resize(id uint64, bytes int64) {
+	if t := r.entries[id]; t != nil && bytes > 0 {
+		t.Table.Bytes = bytes
+	}
+}
+
 // End is for a table that is to be shipped no more. One that was deleted must have been so by the end of the second.
 func (r *Round) End(id uint64, why wire.ShippedTable_Ending, second int64) {
 	if t := r.entries[id]; t != nil {

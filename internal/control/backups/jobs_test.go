@@ -55,6 +55,7 @@ type cluster struct {
 	level   level.Level
 	calls   uint64
 	seed    uint64
+	bytes   atomic.Int64 // of each partition
 	waited  atomic.Int64 // the time that the controller is told has passed
 }
 
@@ -143,7 +144,7 @@ func (c *cluster) hearNodes(s *controller.Controller) {
 			desc := new(wire.Descriptor)
 			if strings.HasPrefix(key, "partition/") && desc.UnmarshalVT(value) == nil && desc.Members[0].Address == report.Node.Address {
 				route := &wire.Route{Desc: desc, Leader: desc.Members[0].Replica, Term: 1}
-				report.Led = append(report.Led, &wire.PartitionStatus{Route: route, Leading: true, Healthy: true, SettingsVersion: c.loggedVersion(desc.Table)})
+				report.Led = append(report.Led, &wire.PartitionStatus{Route: route, Leading: true, Healthy: true, SettingsVersion: c.loggedVersion(desc.Table), Bytes: c.bytes.Load()})
 			}
 		}
 		s.Report(time.Minute, report)

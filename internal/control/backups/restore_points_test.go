@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -74,4 +76,20 @@ func TestANameAndATimeStandForTheTableThatIsMeant(t *testing.T) {
 			t.Errorf("%s: got %v, want %v: %v", c.name, got, c.want, err)
 		}
 	}
+}
+
+// F1000. A table that begins with too few partitions splits as it is loaded, and each split costs the step that is under way.
+func TestARestoreIsSizedForWhatItsTableHasGrownToSinceItsBase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5 * time.Minute)
+			c.bytes.Store(1 << 29)
+			time.Sleep(2 * time.Minute)
+			found, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", Latest: true})
+			if err != nil || found.Table.Bytes != 1<<29 {
+				t.Errorf("it is restored from %v, %v", found, err)
+			}
+		})
+	})
 }

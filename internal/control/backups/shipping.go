@@ -241,6 +241,7 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 		if described[t.ID] = t.Version; t.Table != nil {
 			r.Describe(t.Table)
 		}
+		r.Resize(t.ID, t.Bytes)
 	}
 	for _, edit := range edits {
 		edit(r)

@@ -71,6 +71,7 @@ func (s *Shipping) ForgetEndings(listed []*wire.Table) {
 // A Source is a table whose recovery is on.
 type Source struct {
 	ID, Version uint64
+	Bytes       int64             // as its partitions last reported
 	Table       *wire.Table       // nil if the caller has that version
 	Partitions  []SourcePartition // none if it can't be shipped yet
 	Deleting    string            // its name, if its deletion waits for LetGo
@@ -98,6 +99,9 @@ func (s *Shipping) Sources(described map[uint64]uint64) (sources []Source) {
 		source := Source{ID: id, Version: t.Settings.Version, Partitions: s.Partitions(id), Closed: t.closed}
 		if t.Table.Closing {
 			source.Deleting = t.Table.Name
+		}
+		for p := range t.all() {
+			source.Bytes += p.bytes
 		}
 		if described[id] != source.Version {
 			source.Table = s.tables.describe(t)
