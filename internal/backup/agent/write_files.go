@@ -73,7 +73,7 @@ func (a *Agent) writeLines(ctx context.Context, from *archive.Archive, req *wire
 		} else {
 			err = later.Differences(ctx, hashes, earlier.Items(ctx, hashes, base), func(d fold.Difference) error { return w.addDifference(wire.SchemaOf(req.Keys), d) })
 		}
-		if err == nil && count != segments[i].Items {
+		if err == nil && count != segments[i].Items && segments[i].Items != wire.Uncounted {
 			err = fmt.Errorf("%w: a segment of %d items has files with %d", archive.ErrDamaged, segments[i].Items, count)
 		}
 	}

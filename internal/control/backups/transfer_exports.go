@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,9 +21,6 @@ import (
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
-
-// segmentsInPart is about 256 MiB of items. Each part reads all the changes to its partitions, and a failure costs it whole.
-const segmentsInPart = 4
 
 // baseNote names the note from which pruning too learns what an export needs.
 const baseNote = "base"
@@ -146,7 +142,7 @@ func (ts *Transfers) writeExport(ctx context.Context, job *wire.BackupJob, t *wi
 	if err != nil {
 		return err
 	}
-	groups := slices.Collect(slices.Chunk(manifest.Segments, segmentsInPart))
+	groups := exportParts(manifest, fold.Sections, sectionBytesInCall)
 	parts, err := ts.eachPart(ctx, job, len(groups), "InternalError", func(ctx context.Context, agent wire.BackupAgentClient, part int) (*wire.TransferPart, error) {
 		segments := groups[part]
 		sections := overlapping(fold.Sections, keyspace.Range{First: segments[0].First, Last: segments[len(segments)-1].Last})

@@ -18,3 +18,12 @@ func (j *BackupJob) Makes() bool {
 
 // BackupWasDeleted is the problem of a restore that can never end.
 const BackupWasDeleted = "its backup has been deleted, so the restore can never end. Delete the table, and restore it from another backup"
+
+// StillListing is in the answer to a call that waits for a listing of the whole store, which goes on without it.
+const StillListing = "control is still listing its backups"
+
+// StoreTrouble begins control's refusal of a call for which the store of backups has failed it.
+const StoreTrouble = "the store of backups: "
+
+// Uncounted stands for the items of a segment that has been narrowed to some of its hashes.
+const Uncounted = -1
