@@ -107,6 +107,7 @@ wrong answers don't suffer from that. Latencies do.
 - [restores-to-a-time](restores-to-a-time.md): changes that are folded in as a base is loaded, request IDs in the history, and which table a name means
 - [following](following.md): a live move and a standby, and a fence at the leaders (D391)
 - [exports-and-imports](exports-and-imports.md): both as folds, with their progress in the store
+- [vast-stores](vast-stores.md): sets and lists of backups in a store with a million of them (H1003)
 - [which-cluster](which-cluster.md): how a restore, a token and a tidying operator tell apart the clusters that share a store (D1021 to D1026)
 - [backup-writers](backup-writers.md): who may write and delete in a store that a copy of the cluster shares (K12, D341)
 - [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -88,5 +90,19 @@ func TestARestoreOfNoTableFails(t *testing.T) {
 	check(t, json.Unmarshal([]byte(out[strings.LastIndex(out, "{"):]), &set))
 	if out, err := s.tryCommand("restore-all", set.SetId); err == nil || !strings.Contains(out, "no table to restore") {
 		t.Errorf("the restore ended with %v:\n%s", err, out)
+	}
+}
+
+// H1007. With two routers, a command gives each less time than that waits for control.
+func TestCommandsSayThatTheStoreIsNotMounted(t *testing.T) {
+	t.Parallel()
+	dir, cfg := inFolder(t)
+	cfg.Routers = 2
+	s := start(t, cfg)
+	s.createTable("players", 1)
+	s.command("backup-all")
+	check(t, os.Rename(dir, filepath.Join(t.TempDir(), "away")))
+	if out, err := s.tryCommand("backup-sets"); err == nil || !strings.Contains(out, "Is it mounted") || strings.Contains(out, "/readyz") {
+		t.Errorf("the command ended with %v:\n%s", err, out)
 	}
 }

@@ -475,6 +475,18 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D940](d940-restore-all-forgets-a-table-without-a-base.md) | `restore-all` said nothing of a table that ended before its first base, or whose creation was misdated | fixed |
 | [D883](d883-right-clocks-refuse-seconds.md) | with right clocks, seconds were refused in which control had not heard the nodes promptly | open in part |
 
+**Found in 0.5: large and slow stores, and what a restore reports**
+
+| | what happened | state |
+|---|---|---|
+| [H1003](h1003-a-week-of-sets-cant-be-restored.md) | with a week of daily sets of 30,000 tables, `restore-all` and `backup-sets` always failed | fixed |
+| [H1004](h1004-a-backlog-never-reaches-a-slow-store.md) | a backlog was never shipped to a slow store, for any table of its node | fixed |
+| [H1005](h1005-an-export-outgrows-a-message.md) | an incremental export over a time in which its table grew never ended | fixed |
+| [H1006](h1006-a-sound-restore-is-called-held-up.md) | a sound restore was reported as held up, and `restore-all` gave up on it | fixed |
+| [H1007](h1007-backup-commands-blame-control.md) | with the store unmounted, the backup commands blamed control | fixed |
+| [F1000](f1000-a-grown-table-is-restored-into-one-partition.md) | a table that had grown since its base took five times as long to restore to a time | fixed |
+| [D1031](d1031-bad-deploy-drops-deletion-protection.md) | the runbook for a bad deploy left the live tables without deletion protection | fixed |
+
 **Found in 0.5: clusters that share a store**
 
 | | what happened | state |

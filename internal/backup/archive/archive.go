@@ -44,6 +44,8 @@ const (
 	oldestFormat, format = 1, 2
 	// marker is the name of an empty file that lies among a backup's own while it is being written.
 	marker = "writing"
+
+	tombstonesFolder = "deleted"
 	// deletesAtOnce hides a remote store's latency.
 	deletesAtOnce = 8
 )
@@ -79,7 +81,7 @@ func In(b bucket.Bucket) *Archive { return &Archive{b} }
 func (a *Archive) Bucket() bucket.Bucket { return a.bucket }
 
 func summaryName(name *wire.BackupName) string { return "tables/" + name.Table + "/" + name.Id }
-func tombstoneName(id string) string           { return "deleted/" + id }
+func tombstoneName(id string) string           { return tombstonesFolder + "/" + id }
 func dataFolder(id string) string              { return "data/" + id }
 func dataName(id, file string) string          { return dataFolder(id) + "/" + file }
 
@@ -152,7 +154,7 @@ func (a *Archive) MarkUsed(ctx context.Context) error {
 func (a *Archive) Used(ctx context.Context) (bool, error) {
 	_, err := a.bucket.Get(ctx, usedName)
 	if errors.Is(err, fs.ErrNotExist) {
-		backups, err := a.List(ctx, "")
+		backups, err := a.list(ctx, "", 100) // a few, since one may be what a crash has left
 		return len(backups) > 0, err
 	}
 	return err == nil, err
@@ -236,10 +238,14 @@ func (a *Archive) deleteUnder(ctx context.Context, folder string, keep map[strin
 	return cmp.Or(deletes.Wait(), ctx.Err())
 }
 
-// List names the published backups of a table, or of all tables, in no order.
-func (a *Archive) List(ctx context.Context, table string) (names []*wire.BackupName, _ error) {
-	found, err := a.bucket.List(ctx, strings.TrimSuffix("tables/"+table, "/"))
-	for path := range found {
+// List names the published backups of a table, or of all tables, in no order. The latter can take minutes.
+func (a *Archive) List(ctx context.Context, table string) ([]*wire.BackupName, error) {
+	return a.list(ctx, table, 0)
+}
+
+func (a *Archive) list(ctx context.Context, table string, enough int) (names []*wire.BackupName, _ error) {
+	found, err := a.bucket.Names(ctx, strings.TrimSuffix("tables/"+table, "/"), enough)
+	for _, path := range found {
 		if parts := strings.Split(path, "/"); len(parts) == 3 && ValidID(parts[2]) {
 			names = append(names, &wire.BackupName{Table: parts[1], Id: parts[2]})
 		}

@@ -59,6 +59,20 @@ func (a *Archive) Deleted(ctx context.Context, id string) (bool, error) {
 	return err == nil, err
 }
 
+// DeletedFrom returns the IDs that have tombstones, among those that share a date with one of the sets, as its members' do.
+func (a *Archive) DeletedFrom(ctx context.Context, sets []*wire.BackupSet) (map[string]bool, error) {
+	var dates []string
+	for _, set := range sets {
+		dates = append(dates, DateOf(set.Id)+"-")
+	}
+	names, err := a.bucket.Names(ctx, tombstonesFolder, 0, dates...)
+	deleted := map[string]bool{}
+	for _, name := range names {
+		deleted[strings.TrimPrefix(name, tombstonesFolder+"/")] = true
+	}
+	return deleted, err
+}
+
 // Set returns a set's summary, or fs.ErrNotExist. One that can't be read is returned as DAMAGED.
 func (a *Archive) Set(ctx context.Context, id string) (*wire.BackupSet, error) {
 	data, err := a.bucket.Get(ctx, setName(id))

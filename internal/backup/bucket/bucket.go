@@ -27,6 +27,9 @@ type Bucket interface {
 	Modified(ctx context.Context, name string) (time.Time, error)
 	// List returns the size of every object under the folder, however deep, by its full name. The folder "." is the whole bucket.
 	List(ctx context.Context, folder string) (map[string]int64, error)
+	// Names is List without sizes, for a folder that may be vast. If it is given prefixes, the part of a name that follows the
+	// folder must begin with one, and they may hold no slash. It may stop once it has enough names, unless that is zero.
+	Names(ctx context.Context, folder string, enough int, prefixes ...string) ([]string, error)
 	// Delete succeeds also if there is no such object.
 	Delete(ctx context.Context, name string) error
 }

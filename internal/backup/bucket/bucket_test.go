@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,12 @@ func TestAFolderAndS3BehaveAlike(t *testing.T) {
 		found, listErr := b.List(ctx, "a")
 		if err := errors.Join(err, getErr, listErr); err != nil || string(data) != "newer" || !maps.Equal(found, map[string]int64{"a/b/c": 5, "a/empty": 0}) {
 			t.Errorf("%s gave %q, and lists %v: %v", location, data, found, err)
+		}
+		for want, prefixes := range map[string][]string{"[a/b/c a/empty]": nil, "[a/empty]": {"em", "c"}} {
+			names, err := b.Names(ctx, "a", 0, prefixes...)
+			if slices.Sort(names); fmt.Sprint(names) != want || err != nil {
+				t.Errorf("%s: the names with %q are %v: %v", location, prefixes, names, err)
+			}
 		}
 		for part, want := range map[[2]int64]string{{1, 3}: "ewe", {3, 9}: "er", {5, 1}: ""} {
 			if data, err := b.GetPart(ctx, "a/b/c", part[0], part[1]); string(data) != want || err != nil {

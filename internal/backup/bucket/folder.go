@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -166,6 +168,40 @@ func (f folder) Find(ctx context.Context, prefix string, wanted func(string) boo
 		return nil
 	})
 	return sizes, err
+}
+
+// Names reads each folder a little at a time, and asks about no file, since on a network each question is a round trip.
+func (f folder) Names(ctx context.Context, under string, enough int, prefixes ...string) (names []string, _ error) {
+	path, err := f.path(under)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, unlessMissing(err)
+	}
+	defer dir.Close()
+	for ctx.Err() == nil {
+		entries, err := dir.ReadDir(1024)
+		if err == io.EOF {
+			return names, nil
+		} else if err != nil {
+			return names, unlessMissing(err)
+		}
+		for _, entry := range entries {
+			if len(prefixes) > 0 && !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(entry.Name(), prefix) }) {
+				continue
+			}
+			found := []string{under + "/" + entry.Name()}
+			if entry.IsDir() {
+				found, err = f.Names(ctx, found[0], enough)
+			}
+			if names = append(names, found...); err != nil || enough > 0 && len(names) >= enough {
+				return names, err
+			}
+		}
+	}
+	return nil, ctx.Err()
 }
 
 func (f folder) Delete(_ context.Context, name string) error {

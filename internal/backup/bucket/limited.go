@@ -54,6 +54,15 @@ func (l *limited) List(ctx context.Context, folder string) (map[string]int64, er
 	return call(ctx, l, folder, func(ctx context.Context) (map[string]int64, error) { return l.inner.List(ctx, folder) })
 }
 
+// Names goes by its context's deadline, if there is one, since a vast folder may take longer than any one object.
+func (l *limited) Names(ctx context.Context, folder string, enough int, prefixes ...string) ([]string, error) {
+	names := func(ctx context.Context) ([]string, error) { return l.inner.Names(ctx, folder, enough, prefixes...) }
+	if _, bounded := ctx.Deadline(); bounded {
+		return callUntil(ctx, l, folder, names)
+	}
+	return call(ctx, l, folder, names)
+}
+
 func (l *limited) change(ctx context.Context, name string, do func(context.Context) error) error {
 	_, err := call(ctx, l, name, func(ctx context.Context) (none struct{}, _ error) {
 		end, err := l.takeTurn(ctx, name)
@@ -95,10 +104,14 @@ func (l *limited) takeTurn(ctx context.Context, name string) (end func(), err er
 	}, nil
 }
 
-// call runs do on a goroutine of its own, which keeps its place until it ends.
-func call[T any](ctx context.Context, l *limited, name string, do func(context.Context) (T, error)) (none T, _ error) {
+func call[T any](ctx context.Context, l *limited, name string, do func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.timeout)
 	defer cancel()
+	return callUntil(ctx, l, name, do)
+}
+
+// callUntil runs do on a goroutine of its own, which keeps its place until it ends.
+func callUntil[T any](ctx context.Context, l *limited, name string, do func(context.Context) (T, error)) (none T, _ error) {
 	select {
 	case l.places <- struct{}{}:
 	case <-ctx.Done():

@@ -10,9 +10,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,6 +27,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sync/errgroup"
 )
 
 type s3Bucket struct {
@@ -177,6 +180,27 @@ func (b *s3Bucket) Modified(ctx context.Context, name string) (time.Time, error)
 
 func (b *s3Bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
 	return b.list(ctx, strings.TrimPrefix(folder+"/", "./"))
+}
+
+// listsAtOnce hides the store's latency.
+const listsAtOnce = 16
+
+func (b *s3Bucket) Names(ctx context.Context, folder string, enough int, prefixes ...string) ([]string, error) {
+	if len(prefixes) == 0 {
+		prefixes = []string{""}
+	}
+	found := make([][]string, len(prefixes))
+	lists, ctx := errgroup.WithContext(ctx)
+	lists.SetLimit(listsAtOnce)
+	for i, prefix := range prefixes {
+		lists.Go(func() error {
+			sizes, err := b.Find(ctx, folder+"/"+prefix, func(string) bool { return true }, cmp.Or(enough, math.MaxInt))
+			found[i] = slices.Collect(maps.Keys(sizes))
+			return err
+		})
+	}
+	err := lists.Wait()
+	return slices.Concat(found...), err
 }
 
 func (b *s3Bucket) list(ctx context.Context, prefix string) (map[string]int64, error) {

@@ -159,9 +159,12 @@ func (c *Client) CallUnder(ctx context.Context, fence Fence, id, target string, 
 		return err
 	}
 	var answer Answer
+	var refusal error // the last that a router gave, which says more than that time ran out
 	router, failed := rand.IntN(len(c.routers)), make([]bool, len(c.routers))
 	for attempt := 1; ; attempt++ {
-		if err := ctx.Err(); err != nil {
+		if err := ctx.Err(); errors.Is(err, context.DeadlineExceeded) && refusal != nil {
+			return &TimedOut{refusal}
+		} else if err != nil {
 			return err
 		}
 		timeout := callTimeout
@@ -182,6 +185,9 @@ func (c *Client) CallUnder(ctx context.Context, fence Fence, id, target string, 
 		if !answer.Outcome.Retryable() || attempt == callAttempts {
 			break
 		}
+		if answer.Outcome != NoAnswer {
+			refusal = answer.Err()
+		}
 		wait.For(ctx, retryPause)
 	}
 	if err := answer.Err(); err != nil || out == nil {
@@ -189,6 +195,14 @@ func (c *Client) CallUnder(ctx context.Context, fence Fence, id, target string, 
 	}
 	return json.Unmarshal(answer.Body(), out)
 }
+
+// TimedOut is context.DeadlineExceeded, for a call that a router had answered before. A later attempt may have taken effect.
+type TimedOut struct{ Refusal error }
+
+func (t *TimedOut) Error() string {
+	return context.DeadlineExceeded.Error() + ", after: " + t.Refusal.Error()
+}
+func (t *TimedOut) Unwrap() error { return context.DeadlineExceeded }
 
 // nextRouter returns one that hasn't failed the call. One that has lately left a call waiting comes last. Once all have failed, it begins again.
 func (c *Client) nextRouter(last int, failed []bool) (chosen int) {

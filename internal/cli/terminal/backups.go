@@ -2,10 +2,15 @@ package terminal
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"heatsink/internal/cli/client"
+	"heatsink/internal/rpc/wire"
 )
 
 // Backups lists backups. Unlike the AWS CLI, it shows what is holding one up.
@@ -86,12 +91,16 @@ func (c *Backups) Run(ctx context.Context) error {
 
 func (c *Backups) list(ctx context.Context) ([]backupSummary, error) {
 	backups := []backupSummary{}
-	for after := ""; ; {
+	for after, notice := "", (&rate.Sometimes{First: 1}); ; {
 		var page struct {
 			BackupSummaries        []backupSummary
 			LastEvaluatedBackupArn string
 		}
 		err := c.call(ctx, client.Dynamo+"ListBackups", object{"TableName": c.Table, "ExclusiveStartBackupArn": after}, &page)
+		if err != nil && strings.Contains(err.Error(), wire.StillListing) {
+			notice.Do(func() { fmt.Fprintf(os.Stderr, "Waiting: %v\n", err) })
+			continue
+		}
 		if backups, after = append(backups, page.BackupSummaries...), page.LastEvaluatedBackupArn; err != nil || after == "" {
 			return backups, err
 		}

@@ -17,6 +17,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
 
@@ -116,10 +117,17 @@ func (a *Access) call(ctx context.Context, target string, in, out any) error {
 	return a.advise(a.client.Call(ctx, target, in, out))
 }
 
+const needsControl = "Most commands need control: /readyz on a control process's --metrics address says what it waits for"
+
 // advise adds to an error what to do about it.
 func (a *Access) advise(err error) error {
-	if errors.Is(err, context.DeadlineExceeded) {
-		return errors.New("no answer in time. Most commands need control: /readyz on a control process's --metrics address says what it waits for")
+	if late, ok := errors.AsType[*client.TimedOut](err); ok {
+		err = late.Refusal
+		if !strings.Contains(strings.ToLower(err.Error()), wire.StoreTrouble) {
+			return fmt.Errorf("%v.\n%s", a.advise(err), needsControl)
+		}
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		return errors.New("no answer in time. " + needsControl)
 	}
 	e, ok := errors.AsType[*client.Error](err)
 	if !ok {

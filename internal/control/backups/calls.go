@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
-	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -43,7 +40,7 @@ func storeFailure(err error) error {
 	case errors.Is(err, archive.ErrDamaged):
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	return status.Errorf(codes.Unavailable, "the store of backups: %v", err)
+	return status.Error(codes.Unavailable, wire.StoreTrouble+err.Error())
 }
 
 // checkMounted must pass before the archive is believed to lack something. A mount point looks like an empty archive,
@@ -166,71 +163,6 @@ func (m *Manager) Describe(ctx context.Context, name *wire.BackupName) (*wire.Ba
 		return nil, err
 	}
 	return m.find(ctx, name, jobs[name.GetId()])
-}
-
-// List returns a page of backups.
-func (m *Manager) List(ctx context.Context, request *wire.ListBackupsRequest) (*wire.BackupList, error) {
-	jobs, err := m.unsettled(ctx)
-	if err != nil || m.store == nil {
-		return &wire.BackupList{}, err
-	}
-	published, err := m.store.List(ctx, request.Table)
-	if err == nil && len(published) == 0 {
-		err = m.checkMounted(ctx)
-	}
-	if err != nil {
-		return nil, storeFailure(err)
-	}
-	names, limit := listed(request, published, jobs), min(int(cmp.Or(request.Limit, maxListed)), maxListed)
-	list := new(wire.BackupList)
-	for len(names) > 0 && len(list.Backups) < limit {
-		n := min(len(names), limit-len(list.Backups))
-		found, err := m.findAll(ctx, names[:n], jobs)
-		if err != nil {
-			return nil, err
-		}
-		list.Backups, names = append(list.Backups, found...), names[n:]
-	}
-	list.More = len(names) > 0
-	return list, nil
-}
-
-// findAll leaves out those that have been deleted since they were listed, or whose summaries have outlived them, as in a mirror.
-func (m *Manager) findAll(ctx context.Context, names []*wire.BackupName, jobs map[string]*wire.BackupJob) ([]*wire.Backup, error) {
-	found := make([]*wire.Backup, len(names))
-	var reads errgroup.Group
-	reads.SetLimit(readsAtOnce)
-	for i, name := range names {
-		reads.Go(func() error {
-			backup, err := m.find(ctx, name, jobs[name.Id])
-			if err == errNotFound {
-				return nil
-			}
-			found[i] = backup
-			return err
-		})
-	}
-	err := reads.Wait()
-	return slices.DeleteFunc(found, func(b *wire.Backup) bool { return b == nil }), err
-}
-
-// listed returns, in order, the backups that the request asks for.
-func listed(request *wire.ListBackupsRequest, published []*wire.BackupName, jobs map[string]*wire.BackupJob) []*wire.BackupName {
-	byID := map[string]*wire.BackupName{}
-	for _, name := range published {
-		byID[name.Id] = name
-	}
-	for id, job := range jobs {
-		if byID[id] = job.Backup.FullName(); job.Stage == wire.BackupJob_DELETING {
-			delete(byID, id)
-		}
-	}
-	viewer, from, before := &wire.AccessKey{Tables: request.Patterns}, archive.NewID(request.FromMs, 0), archive.NewID(request.BeforeMs, 0)
-	maps.DeleteFunc(byID, func(id string, name *wire.BackupName) bool {
-		return id <= request.After || id < from || request.BeforeMs != 0 && id >= before ||
-			request.Table != "" && name.Table != request.Table || !viewer.Covers(name.Table)
-	})
-	return slices.SortedFunc(maps.Values(byID), func(a, b *wire.BackupName) int { return cmp.Compare(a.Id, b.Id) })
 }
 
 // Delete starts to delete a backup, and returns it as it was.

@@ -12,7 +12,7 @@ package backups
 //     40 bytes more for each write, until its table has been copied. The old versions are dropped if items are deleted from full
 //     disks, or if the backup has been failing for ten minutes. The backup then starts over, or its set leaves the table out.
 //   - A backup fails if the store loses one of its files just before it is published. A set then leaves that table out. A set
-//     also becomes INCOMPLETE if one of its backups is deleted.
+//     also becomes INCOMPLETE if a cluster deletes one of its backups. One that goes in any other way is missed only by its restore.
 //   - Control remembers the last 32 failed sets. If a backup failed because this cluster might be a copy, and the original
 //     finishes it, both list it as AVAILABLE. Below level 5 a failed backup is called DAMAGED, and a failed set is only logged.
 //   - A cluster whose upgrade isn't finished refuses to restore a backup that uses a feature of a later level.

@@ -38,6 +38,7 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 		}
 	case wire.BackupJob_PUBLISHING:
 		err = m.publish(ctx, job)
+		m.index.note(job.Backup.FullName(), true)
 		commit = func(b *controller.Backups) {
 			b.NotePublished(m.store.url)
 			b.Finish(job)
@@ -48,6 +49,9 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 	case wire.BackupJob_DELETING:
 		if err = m.checkMounted(ctx); err == nil {
 			err = m.deleted(ctx, job.Backup.Id, m.store.Delete(ctx, job.Backup.FullName()))
+		}
+		if err == nil {
+			m.index.note(job.Backup.FullName(), false)
 		}
 	case wire.BackupJob_EXPORTING:
 		err = m.Transfers.export(ctx, job)

@@ -59,6 +59,8 @@ type Manager struct {
 	wake   chan struct{} // the jobs may have changed
 	ended  chan struct{} // a job has left room for another
 
+	index backupIndex
+
 	mu      sync.Mutex
 	running map[uint64]*run // by job
 	// The restores that are looking at a backup, and have no job yet to keep it from being deleted.

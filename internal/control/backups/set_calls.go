@@ -146,11 +146,11 @@ func (s *Sets) Describe(ctx context.Context, id string, from uint32) (*wire.Back
 	if err != nil || !restorable(set) {
 		return page, err
 	}
-	existing, err := s.m.existingBackups(ctx)
+	deleted, err := s.m.deletedMembers(ctx, []*wire.BackupSet{set}, recountLimit)
 	if err != nil {
 		return nil, storeFailure(err)
 	}
-	members, err := s.m.recount(ctx, set, existing)
+	members, err := s.m.recount(ctx, set, deleted)
 	if page.Members = members[min(int(from), len(members)):]; len(page.Members) > membersInPage {
 		page.Members, page.Next = page.Members[:membersInPage], from+membersInPage
 	}
@@ -159,6 +159,15 @@ func (s *Sets) Describe(ctx context.Context, id string, from uint32) (*wire.Back
 
 // List returns the sets of every cluster that has used the store, the oldest first.
 func (s *Sets) List(ctx context.Context) ([]*wire.BackupSet, error) {
+	return s.list(ctx, recountLimit)
+}
+
+// listSurely is List for the schedule, which can wait, and must not count a set as complete that isn't.
+func (s *Sets) listSurely(ctx context.Context) ([]*wire.BackupSet, error) {
+	return s.list(ctx, patience)
+}
+
+func (s *Sets) list(ctx context.Context, limit time.Duration) ([]*wire.BackupSet, error) {
 	current, err := s.inProgress(ctx)
 	if err != nil {
 		return nil, err
@@ -178,7 +187,7 @@ func (s *Sets) List(ctx context.Context) ([]*wire.BackupSet, error) {
 		return err
 	})
 	if err == nil {
-		err = storeFailure(s.m.recountAll(ctx, sets))
+		err = storeFailure(s.m.recountAll(ctx, sets, limit))
 	}
 	if err != nil {
 		return nil, err

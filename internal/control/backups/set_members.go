@@ -3,34 +3,56 @@ package backups
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"heatsink/internal/backup/archive"
+	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
 )
 
-// A set's summary says what was saved when it ended. Any cluster may since have deleted one of those backups by itself,
-// and nothing in the store leads from a backup to its set. So a set is compared with the backups whenever it is shown.
+// A set's summary says what was saved when it ended. Any cluster may since have deleted one of those backups by itself.
+// So whenever a set is shown, it is compared with the tombstones of its date, which are few however many backups the store has.
 
-// existingBackups returns the IDs of those that are published, and aren't being deleted. It must be called after the sets have been read.
-func (m *Manager) existingBackups(ctx context.Context) (map[string]bool, error) {
-	jobs, err := m.unsettled(ctx)
+// recountLimit is how long a caller waits for those. A folder can't be listed by date, and gains a tombstone for every backup that expires.
+const recountLimit = 2 * time.Second
+
+// deletedMembers returns the IDs of the sets' backups that have been deleted, or are being, and perhaps others.
+// If the store can't tell within recountLimit, the sets' problems say so. Any other limit ends in a failure.
+func (m *Manager) deletedMembers(ctx context.Context, sets []*wire.BackupSet, limit time.Duration) (map[string]bool, error) {
+	var unrecorded []string // which must be read before the store is
+	err := m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		unrecorded = slices.Clone(c.BackupSets.OwedTombstones())
+		for _, job := range c.Backups.Jobs() {
+			if job.Stage == wire.BackupJob_DELETING {
+				unrecorded = append(unrecorded, job.Backup.Id)
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	names, err := m.store.List(ctx, "")
-	existing := map[string]bool{}
-	for _, name := range names {
-		job := jobs[name.Id]
-		existing[name.Id] = job == nil || job.Stage != wire.BackupJob_DELETING
+	listing, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	deleted, err := m.store.DeletedFrom(listing, sets)
+	if err != nil && listing.Err() != nil && limit == recountLimit {
+		for _, set := range sets {
+			set.Problem = "the store is too slow to tell whether any of its backups has been deleted since"
+		}
+		err = ctx.Err()
 	}
-	return existing, err
+	for _, id := range unrecorded {
+		deleted[id] = true
+	}
+	return deleted, err
 }
 
-// recount returns the members of a restorable set. Those whose backups no longer exist count as missed, there and in the set.
-func (m *Manager) recount(ctx context.Context, set *wire.BackupSet, existing map[string]bool) ([]*wire.BackupSetMember, error) {
+// recount returns the members of a restorable set. Those whose backups have been deleted count as missed, there and in the set.
+func (m *Manager) recount(ctx context.Context, set *wire.BackupSet, deleted map[string]bool) ([]*wire.BackupSetMember, error) {
 	members, err := m.store.Members(ctx, set)
 	for _, member := range members {
-		if member.Outcome == wire.BackupSetMember_SAVED && !existing[member.Backup] {
+		if member.Outcome == wire.BackupSetMember_SAVED && deleted[member.Backup] {
 			member.Outcome = wire.BackupSetMember_MISSED
 			set.Status, set.Missed, set.Done = wire.BackupSet_INCOMPLETE, set.Missed+1, set.Done-1
 			set.Problem = "the backup of table " + member.Table + " has been deleted"
@@ -40,19 +62,16 @@ func (m *Manager) recount(ctx context.Context, set *wire.BackupSet, existing map
 }
 
 // recountAll also finds the sets whose lists can't be read.
-func (m *Manager) recountAll(ctx context.Context, sets []*wire.BackupSet) error {
-	if len(sets) == 0 {
+func (m *Manager) recountAll(ctx context.Context, sets []*wire.BackupSet, limit time.Duration) error {
+	if sets = slices.DeleteFunc(slices.Clone(sets), func(set *wire.BackupSet) bool { return !restorable(set) }); len(sets) == 0 {
 		return nil
 	}
-	existing, err := m.existingBackups(ctx)
+	deleted, err := m.deletedMembers(ctx, sets, limit)
 	if err != nil {
 		return err
 	}
 	return inParallel(ctx, sets, func(ctx context.Context, _ int, set *wire.BackupSet) error {
-		if !restorable(set) {
-			return nil
-		}
-		_, err := m.recount(ctx, set, existing)
+		_, err := m.recount(ctx, set, deleted)
 		if errors.Is(err, archive.ErrDamaged) {
 			set.Status, set.Problem, err = wire.BackupSet_DAMAGED, err.Error(), nil
 		}

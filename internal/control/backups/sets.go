@@ -53,7 +53,7 @@ type setInHand struct {
 // NewSets returns the sets of a manager's store. The date is in milliseconds since 1970. Controls are the control processes' addresses.
 func NewSets(m *Manager, schedule Schedule, date func() int64, controls ...string) *Sets {
 	s := &Sets{m: m}
-	s.scheduler = &scheduler{Schedule: schedule, m: m, list: s.List, date: date, controls: controls, marks: map[string]seenMark{}}
+	s.scheduler = &scheduler{Schedule: schedule, m: m, list: s.listSurely, date: date, controls: controls, marks: map[string]seenMark{}}
 	return s
 }
 

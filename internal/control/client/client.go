@@ -47,6 +47,9 @@ const (
 	// silentAfter is how long a process may answer none of a client's calls, and still be only busy. Members report
 	// every second, which waits for no commit. Relaying to a process that is merely slow would triple its work.
 	silentAfter = 2 * time.Second
+	// storePatience is how long a call is repeated while control blames the store of backups. No election will mend that,
+	// and a caller with several routers gives each too little time to hear the reason otherwise.
+	storePatience = 4 * time.Second
 	// Pauses between rounds of refusals. Their cap is what 800 waiting processes
 	// cost a control that comes back: about 2,000 calls a second.
 	firstPause, longestPause = 20 * time.Millisecond, 500 * time.Millisecond
@@ -127,6 +130,7 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 		refused  = make([]bool, len(f.conns)) // in this round
 		next     = int(f.favourite.Load())
 		timer    = time.NewTimer(0)
+		began    = time.Now()
 		refusals int
 		reason   = "no elected control process could be reached"
 	)
@@ -154,6 +158,9 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 			named := slices.Index(f.addresses, a.elected)
 			if a.elected == Self {
 				next, reason = a.from, status.Convert(a.err).Message()
+				if strings.HasPrefix(reason, wire.StoreTrouble) && time.Since(began) > storePatience {
+					return a.err
+				}
 			} else if named >= 0 && !refused[named] {
 				next = named
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -62,6 +63,16 @@ func (m *Memory) List(_ context.Context, folder string) (map[string]int64, error
 		}
 	}
 	return sizes, nil
+}
+
+func (m *Memory) Names(ctx context.Context, folder string, _ int, prefixes ...string) (names []string, _ error) {
+	sizes, err := m.List(ctx, folder)
+	for name := range sizes {
+		if len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, folder+"/"+prefix) }) {
+			names = append(names, name)
+		}
+	}
+	return names, err
 }
 
 func (m *Memory) Delete(_ context.Context, name string) error {
