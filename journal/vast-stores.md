@@ -15,7 +15,7 @@ A set is shown as incomplete once one of its backups has been deleted ([D343](bu
 | Compare with a listing that is kept in the background | The first call after a disaster has none |
 | List the tombstones of the set's date | **Chosen.** Members share their set's date, and every release writes tombstones. As a rule it is one empty page for each set |
 
-With 35 sets and a million names in a stand-in bucket that takes 100 ms to list, each command took 1 s at most. Those sets had one real member each. Reading 35 lists of 30,000 members, 16 at a time, was not timed.
+With 35 sets and a million names in a stand-in bucket that takes 100 ms to list, each command took 3 s at most. Those sets had one real member each. Reading 35 lists of 30,000 members, 16 at a time, was not timed.
 
 It costs two things. A summary that goes without a tombstone, as by a bucket's rule, is now missed only by the restore. And a folder can't be listed by prefix, so all of `deleted/` is read, though only its names. That gains a file for every backup that expires. A caller waits 2 s for it, and then gets the sets as they were recorded, with a problem that says so. The schedule waits for the answer, since it must not count an incomplete set.
 

@@ -18,7 +18,7 @@ func TestACopyOfAClusterDeletesNoSetOfTheOriginals(t *testing.T) {
 	replay(t, "backups/copied_cluster_deletes_sets.py")
 }
 
-func TestASetThatIsGivenUpAfterAMoveLeavesNoBackup(t *testing.T) {
+func TestASetThatIsGivenUpAfterAMoveLeavesItsFinishedBackupsToBeDeleted(t *testing.T) {
 	replay(t, "backups/set_given_up_after_a_move.py")
 }
 

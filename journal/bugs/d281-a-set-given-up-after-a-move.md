@@ -10,6 +10,8 @@
 
 **Cost.** A job for each table that had no backup yet. And in a copy of a cluster that shares the original's store, deleting the set that both are making now deletes the original's backups of it, whenever it is asked. Before, it deleted those that it had come to.
 
-**Tests.** `TestASetThatIsGivenUpAfterControlHasMovedDeletesEveryMember`, and on real processes `TestASetThatIsGivenUpAfterAMoveLeavesNoBackup`.
+**Tests.** `TestASetThatIsGivenUpAfterControlHasMovedDeletesEveryMember`, and on real processes `TestASetThatIsGivenUpAfterAMoveLeavesItsFinishedBackupsToBeDeleted`.
 
 **Since then.** [Only the founding that began a set writes under its ID](../backup-writers.md). A later one lists the set as failed, which replaced that fix and its tests.
+
+The cost above was later judged the worse bug ([D1240](d1240-a-copy-deletes-the-originals-backup.md)). Deleting a failed set now leaves its finished backups on purpose, and the command says so.

@@ -195,6 +195,11 @@ type deleteBackupSet struct {
 
 // Run runs the command.
 func (c *deleteBackupSet) Run(ctx context.Context) error {
+	var was struct{ Set backupSet }
+	if err := c.call(ctx, client.Operator+"DescribeBackupSet", object{"SetId": c.Set}, &was); err == nil && was.Set.Status == "FAILED" {
+		date, _, _ := strings.Cut(c.Set, "-")
+		fmt.Fprintf(os.Stderr, "This set has failed, so its finished backups stay: this cluster may be a copy of one that is still making it. Their IDs begin with %s.\n", harmless(date))
+	}
 	if err := c.call(ctx, client.Operator+"DeleteBackupSet", object{"SetId": c.Set}, nil); err != nil {
 		return err
 	}
