@@ -146,11 +146,11 @@ func (s *Sets) Describe(ctx context.Context, id string, from uint32) (*wire.Back
 	if err != nil || !restorable(set) {
 		return page, err
 	}
-	deleted, err := s.m.deletedMembers(ctx, []*wire.BackupSet{set}, recountLimit)
+	deleted, err := s.deletedMembers(ctx, []*wire.BackupSet{set}, recountLimit)
 	if err != nil {
 		return nil, storeFailure(err)
 	}
-	members, err := s.m.recount(ctx, set, deleted)
+	members, err := s.recount(ctx, set, deleted)
 	if page.Members = members[min(int(from), len(members)):]; len(page.Members) > membersInPage {
 		page.Members, page.Next = page.Members[:membersInPage], from+membersInPage
 	}
@@ -187,7 +187,7 @@ func (s *Sets) list(ctx context.Context, limit time.Duration) ([]*wire.BackupSet
 		return err
 	})
 	if err == nil {
-		err = storeFailure(s.m.recountAll(ctx, sets, limit))
+		err = storeFailure(s.recountAll(ctx, sets, limit))
 	}
 	if err != nil {
 		return nil, err

@@ -19,9 +19,9 @@ const recountLimit = 2 * time.Second
 
 // deletedMembers returns the IDs of the sets' backups that have been deleted, or are being, and perhaps others.
 // If the store can't tell within recountLimit, the sets' problems say so. Any other limit ends in a failure.
-func (m *Manager) deletedMembers(ctx context.Context, sets []*wire.BackupSet, limit time.Duration) (map[string]bool, error) {
+func (s *Sets) deletedMembers(ctx context.Context, sets []*wire.BackupSet, limit time.Duration) (map[string]bool, error) {
 	var unrecorded []string // which must be read before the store is
-	err := m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+	err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 		unrecorded = slices.Clone(c.BackupSets.OwedTombstones())
 		for _, job := range c.Backups.Jobs() {
 			if job.Stage == wire.BackupJob_DELETING {
@@ -35,7 +35,7 @@ func (m *Manager) deletedMembers(ctx context.Context, sets []*wire.BackupSet, li
 	}
 	listing, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	deleted, err := m.store.DeletedFrom(listing, sets)
+	deleted, err := s.m.store.DeletedFrom(listing, sets)
 	if err != nil && listing.Err() != nil && limit == recountLimit {
 		for _, set := range sets {
 			set.Problem = "the store is too slow to tell whether any of its backups has been deleted since"
@@ -49,8 +49,8 @@ func (m *Manager) deletedMembers(ctx context.Context, sets []*wire.BackupSet, li
 }
 
 // recount returns the members of a restorable set. Those whose backups have been deleted count as missed, there and in the set.
-func (m *Manager) recount(ctx context.Context, set *wire.BackupSet, deleted map[string]bool) ([]*wire.BackupSetMember, error) {
-	members, err := m.store.Members(ctx, set)
+func (s *Sets) recount(ctx context.Context, set *wire.BackupSet, deleted map[string]bool) ([]*wire.BackupSetMember, error) {
+	members, err := s.m.store.Members(ctx, set)
 	for _, member := range members {
 		if member.Outcome == wire.BackupSetMember_SAVED && deleted[member.Backup] {
 			member.Outcome = wire.BackupSetMember_MISSED
@@ -62,16 +62,16 @@ func (m *Manager) recount(ctx context.Context, set *wire.BackupSet, deleted map[
 }
 
 // recountAll also finds the sets whose lists can't be read.
-func (m *Manager) recountAll(ctx context.Context, sets []*wire.BackupSet, limit time.Duration) error {
+func (s *Sets) recountAll(ctx context.Context, sets []*wire.BackupSet, limit time.Duration) error {
 	if sets = slices.DeleteFunc(slices.Clone(sets), func(set *wire.BackupSet) bool { return !restorable(set) }); len(sets) == 0 {
 		return nil
 	}
-	deleted, err := m.deletedMembers(ctx, sets, limit)
+	deleted, err := s.deletedMembers(ctx, sets, limit)
 	if err != nil {
 		return err
 	}
 	return inParallel(ctx, sets, func(ctx context.Context, _ int, set *wire.BackupSet) error {
-		_, err := m.recount(ctx, set, deleted)
+		_, err := s.recount(ctx, set, deleted)
 		if errors.Is(err, archive.ErrDamaged) {
 			set.Status, set.Problem, err = wire.BackupSet_DAMAGED, err.Error(), nil
 		}
