@@ -88,7 +88,10 @@ func (s *shipper) round() {
 		}
 	}
 	for _, source := range c.Shipping.Sources(nil) {
-		if r.Describe(source.Table); len(source.Partitions) > 0 {
+		if source.Table != nil { // an old catalog gives none
+			r.Describe(source.Table)
+		}
+		if len(source.Partitions) > 0 {
 			var planned []shipped.Partition
 			for _, p := range source.Partitions {
 				planned = append(planned, shipped.Partition{Hashes: p.Hashes, Generation: p.Generation})
