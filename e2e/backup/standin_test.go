@@ -27,6 +27,7 @@ type standIn struct {
 	sequence  int
 	calls     int
 	disabled  bool
+	replicas  []object
 	busy      bool // it is written to whenever it is read, so that no pause of the test makes it seem idle
 }
 
@@ -128,7 +129,7 @@ func (s *standIn) answer(call string, in standInRequest) any {
 	switch call {
 	case "DescribeTable":
 		return object{"Table": object{
-			"TableId": "1", "TableStatus": "ACTIVE", "LatestStreamArn": "arn:aws:dynamodb:eu-west-1:1:table/scores/stream/1",
+			"TableId": "1", "Replicas": s.replicas, "TableStatus": "ACTIVE", "LatestStreamArn": "arn:aws:dynamodb:eu-west-1:1:table/scores/stream/1",
 			"KeySchema":            []object{{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": "sk", "KeyType": "RANGE"}},
 			"AttributeDefinitions": []object{{"AttributeName": "pk", "AttributeType": "S"}, {"AttributeName": "sk", "AttributeType": "N"}},
 			"StreamSpecification":  object{"StreamEnabled": !s.disabled, "StreamViewType": "NEW_IMAGE"},

@@ -48,8 +48,8 @@ def follow(arn, places):
                 iterators[name] = streams.get_shard_iterator(StreamArn=arn, ShardId=name, **start)["ShardIterator"]
             page = streams.get_records(ShardIterator=iterators[name])
             for record in page["Records"]:
-                yield record
                 places[name], idle = record["dynamodb"]["SequenceNumber"], False
+                yield record
             iterators[name] = page.get("NextShardIterator")
             if iterators[name] is None:
                 ended.add(name)

@@ -36,6 +36,8 @@ type Copy struct {
 	To          Target
 	Checkpoints string // a folder, with a file for each table that has been begun
 	Budget      int64  // the write budget that a large table has while it is filled
+	// Stopped is a time by which the source's writers had stopped. No table opens within a few seconds of it.
+	Stopped time.Time
 
 	// These may be read while it runs.
 	Counts
@@ -135,7 +137,7 @@ type tableCopy struct {
 
 func (c *Copy) of(p *Plan) *tableCopy {
 	return &tableCopy{Copy: c, destination: &destination{
-		Plan: p, to: insistentTarget{c.To, &c.Refusals}, digest: "table-" + c.identify(p),
+		Plan: p, to: insistentTarget{c.To, &c.Refusals}, digest: "table-" + c.identify(p), lastWritten: c.Stopped,
 		checkpointPath: func(tableID, _ string) string { return filepath.Join(c.Checkpoints, url.PathEscape(tableID)+".json") },
 	}}
 }

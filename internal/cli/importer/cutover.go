@@ -24,20 +24,21 @@ import (
 // quietFor is how long no table may have been written to before a cutover goes on.
 const quietFor = wire.OpeningQuiet
 
+// lastWriteAge is how old a source's last write must be when its copy opens. The opening is dated early, and a writer's clock may be a second fast.
+const lastWriteAge = wire.OpeningQuiet + time.Second
+
 var errStillWritten = errors.New("it is still being written to at the source, so nothing has been opened. Stop every writer, and run this again")
 
 // Cutover ends the following of tables whose writers have stopped, and opens them to applications. It opens none until all have caught up.
 //
 // Nothing that an open shard says proves that it has no more records. So the source's streams are disabled, and read to their ends.
 func (f *Follow) Cutover(ctx context.Context, plans []*Plan) error {
-	names, tables, err := f.enlist(plans)
-	each := func(step func(*follower) error) error {
-		return eachTable(names, changesAtOnce, func(i int) error { return tables[i].explain(ctx, step(tables[i])) })
-	}
+	names, tables, err := f.prepareCutover(ctx, plans)
 	if err != nil {
 		return err
-	} else if err := each(func(t *follower) error { return t.prepareCutover(ctx) }); err != nil {
-		return err
+	}
+	each := func(step func(*follower) error) error {
+		return eachTable(names, changesAtOnce, func(i int) error { return tables[i].explain(ctx, step(tables[i])) })
 	}
 	tables, names = slices.DeleteFunc(tables, func(t *follower) bool { return t.stage == ended }), nil
 	for _, t := range tables {
@@ -51,7 +52,7 @@ func (f *Follow) Cutover(ctx context.Context, plans []*Plan) error {
 		return err
 	}
 	if err := eachTable(names, changesAtOnce, func(i int) error {
-		if !unseen[i] {
+		if !unseen[i] && tables[i].saved.Pass == compared {
 			return nil
 		}
 		return tables[i].explain(ctx, tables[i].compareStopped(ctx))
@@ -59,12 +60,36 @@ func (f *Follow) Cutover(ctx context.Context, plans []*Plan) error {
 		return err
 	}
 	return each(func(t *follower) error {
+		_, written := t.stream.progress()
+		t.lastWritten = later(t.lastWritten, written.applied)
 		t.saved.Stream, t.saved.ClosedBy = nil, t.closedBy
 		if err := t.end(ctx); err != nil {
 			return err
 		}
 		return os.Remove(t.checkpointPath(t.table.TableID, t.claim.run))
 	})
+}
+
+// CheckCutover returns what would keep a cutover from beginning. It changes nothing.
+func (f *Follow) CheckCutover(ctx context.Context, plans []*Plan) error {
+	_, _, err := f.prepareCutover(ctx, plans)
+	return err
+}
+
+func (f *Follow) prepareCutover(ctx context.Context, plans []*Plan) ([]string, []*follower, error) {
+	names, tables, err := f.enlist(plans)
+	if err == nil {
+		err = eachTable(names, changesAtOnce, func(i int) error { return tables[i].prepareCutover(ctx) })
+	}
+	return names, tables, err
+}
+
+// CanBeCutOver returns what about the source's table forbids that, if anything.
+func (p *Plan) CanBeCutOver() error {
+	if p.description.StreamSpecification.StreamEnabled && len(p.description.Replicas) > 0 {
+		return errors.New("it is a global table, whose stream a cutover can't disable. Delete its replicas in other regions before you stop the writers")
+	}
+	return nil
 }
 
 // prepareCutover changes nothing, so a mistake leaves the run that is following as it is.
@@ -90,11 +115,11 @@ func (t *follower) prepareCutover(ctx context.Context) error {
 			"Give that run's --checkpoint, or run this without --cutover until it is ready", t.job.Checkpoints)
 	case missed != nil:
 		return adviseVerifying(missed)
-	case saved.Pass != compared && (streaming || t.marks[wire.StandbyTag] != wire.StandbyReady): // or else it is a cutover's own comparison that was cut short
+	case saved.Pass != compared && streaming: // without a stream, only a cutover can compare it
 		return errors.New(`it is being verified: run this without --cutover until it says "ready, and verified"`)
 	}
 	t.ready.Store(true)
-	return nil
+	return t.CanBeCutOver()
 }
 
 // drain applies the streams to their ends. It returns which had been disabled before, and so may have missed writes.
@@ -154,25 +179,29 @@ func (f *Follow) awaitQuiet(ctx context.Context, tables []*follower) time.Time {
 
 // closeSource has a source that is Heatsink's refuse all further writes, so that a writer which was overlooked loses none.
 func (t *follower) closeSource(ctx context.Context) error {
-	if !t.stream.isHeatsinks() || t.sealed() {
+	if !t.heatsinks || t.sealed() {
 		return nil
 	}
 	value := rand.Text()
+	var closed description
 	err := call(ctx, t.job.source(), "TagResource", object{"ResourceArn": t.description.TableArn, "Tags": []request.Tag{{Key: wire.ClosedTag, Value: &value}}}, new(object))
-	if client.IsType(err, "UnknownOperationException") { // DynamoDB's emulator has the same region
-		return nil
-	} else if err == nil {
+	if err == nil {
 		t.closedBy = value
 		t.job.note(t.name, "the source's table now refuses writes, for as long as it has the tag "+wire.ClosedTag)
-		_, err = awaitActive(ctx, t.job.source(), t.name)
+		closed, err = awaitActive(ctx, t.job.source(), t.name)
 	}
 	if err != nil {
 		return fmt.Errorf("closing it to writes at the source: %w", err)
-	} else if status, _, err := t.stream.list(ctx); err != nil || status != "ENABLED" {
-		return err
+	} else if !t.isStreaming(closed) {
+		return nil
 	}
 	t.locked(func() { t.saved.Stream.ClosedBy = value })
 	return t.saveShared()
+}
+
+// isStreaming goes by the table's description, since a router that can't reach control answers DescribeStream from memory.
+func (t *follower) isStreaming(source description) bool {
+	return source.StreamSpecification.StreamEnabled && source.LatestStreamArn == t.saved.Stream.ARN
 }
 
 // sealed reports whether the source has taken no write that isn't in its stream, and can take none.
@@ -181,7 +210,7 @@ func (t *follower) sealed() bool { return t.closedBy != "" && t.closedBy == t.sa
 // disableStream reports whether that had been done already, while the source could be written to.
 func (t *follower) disableStream(ctx context.Context) (unseen bool, _ error) {
 	for first := true; ; first = false {
-		if status, _, err := t.stream.list(ctx); err != nil || status != "ENABLED" {
+		if source, err := describe(ctx, t.job.source(), t.name); err != nil || !t.isStreaming(source) {
 			return first && !t.sealed(), err
 		}
 		err := call(ctx, t.job.source(), "UpdateTable", object{"TableName": t.name, "StreamSpecification": object{"StreamEnabled": false}}, new(object))
@@ -200,7 +229,7 @@ func (t *follower) disableStream(ctx context.Context) (unseen bool, _ error) {
 func (t *follower) compareStopped(ctx context.Context) error {
 	t.job.note(t.name, "its stream had been disabled already, so every item is being compared")
 	for range 2 {
-		t.saved.Pass, t.saved.Cursors = checking, nil
+		t.saved.Pass, t.saved.Cursors, t.lastWritten = checking, nil, time.Now()
 		if err := t.surveyAgain(ctx); err != nil {
 			return err
 		} else if mended, err := t.compare(ctx); err != nil {

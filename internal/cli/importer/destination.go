@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 // A destination is the table that an import makes and fills. From its creation until the import ends, it has a tag with its source's digest.
@@ -32,6 +33,8 @@ type destination struct {
 	claim     *claim
 	fill      int64    // the write budget until the end
 	rejected  []string // see Outcome.Lost
+
+	lastWritten time.Time // the source took the writes that the table has before then
 }
 
 // A stage is how far earlier runs have come.
@@ -196,8 +199,11 @@ func (d *destination) equip(ctx context.Context) error {
 	return nil
 }
 
-// end opens the table to applications.
+// end opens the table to applications. It has none of its source's request IDs, so only their dates can tell it the retries of those writes.
 func (d *destination) end(ctx context.Context) error {
+	if !wait.For(ctx, time.Until(d.lastWritten.Add(lastWriteAge))) {
+		return ctx.Err()
+	}
 	d.saved.Finished = true
 	if err := d.saved.write(d.checkpointPath(d.table.TableID, "")); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,13 +26,15 @@ import (
 type file struct {
 	path string
 	size int64
+	made time.Time
 	md5  string // in base 64, as the manifest has it
 }
 
 // An Export is a folder of files of items.
 type Export struct {
 	files []file
-	Bytes int64 // as stored
+	Bytes int64     // as stored
+	Made  time.Time // when its newest file was written
 	// Checked is whether there was a manifest, which shows that no file is missing or damaged.
 	Checked bool
 	summary *summary // if it has one
@@ -129,7 +132,7 @@ func (e *Export) measure() error {
 	}
 	err := reads.Wait()
 	for _, f := range e.files {
-		e.Bytes += f.size
+		e.Bytes, e.Made = e.Bytes+f.size, later(e.Made, f.made)
 	}
 	return err
 }
@@ -140,6 +143,11 @@ func (f *file) measure() error {
 		return err
 	}
 	defer stored.Close()
+	info, err := stored.Stat()
+	if err != nil {
+		return err
+	}
+	f.made = info.ModTime()
 	sum := md5.New()
 	f.size, err = io.Copy(sum, stored)
 	f.md5 = base64.StdEncoding.EncodeToString(sum.Sum(nil))

@@ -94,7 +94,8 @@ func (t *follower) claimTable(ctx context.Context) error {
 	}
 	s := &stream{
 		from: t.job.source(), schema: t.schema, write: t.write, save: t.saveShared, pages: &pages{open: map[*page]bool{}},
-		count: func(n int) { t.job.Records.Add(int64(n)) }, mu: &t.mu, saved: t.saved.Stream, written: lastWrite{applied: time.Now()},
+		count: func(n int) { t.job.Records.Add(int64(n)) }, relist: make(chan struct{}, 1), heatsinks: t.heatsinks,
+		mu: &t.mu, saved: t.saved.Stream, written: lastWrite{applied: time.Now()},
 	}
 	missed := t.gapIn(t.saved)
 	switch {
@@ -114,8 +115,8 @@ func (t *follower) claimTable(ctx context.Context) error {
 		if t.saved.Stream, t.saved.Cursors, t.saved.Pass = s.saved, nil, checking; fresh {
 			t.saved.Pass = copying
 		}
-	case t.job.Verify && t.saved.Pass == compared:
-		t.saved.Pass = checking
+	case t.job.Verify && t.saved.Pass != copying: // what an earlier run has compared may differ by now
+		t.saved.Pass, t.saved.Cursors = checking, nil
 	}
 	t.job.locked(func() { t.stream = s })
 	return t.saveShared()
@@ -189,6 +190,9 @@ func (t *follower) becomeReady(ctx context.Context) error {
 		return err
 	}
 	t.ready.Store(true)
+	if err := t.CanBeCutOver(); err != nil {
+		news += ", but only as a standby: " + err.Error()
+	}
 	t.job.note(t.name, news)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"heatsink/internal/data/itemfile"
 )
@@ -24,6 +25,8 @@ type Import struct {
 	To         Target
 	Checkpoint string // a file
 	Budget     int64  // the write budget that a large table has while it is filled
+	// Stopped is a time by which the export's writes had been made. The table doesn't open within a few seconds of it.
+	Stopped time.Time
 
 	// These may be read while it runs.
 	Counts
@@ -34,6 +37,7 @@ type Import struct {
 // Run returns once every item is in the table. It waits out refusals and outages.
 func (im *Import) Run(ctx context.Context) (Outcome, error) {
 	d := &destination{Plan: im.Plan, to: insistentTarget{im.To, &im.Refusals}, digest: im.Export.digest(), checkpointPath: func(string, string) string { return im.Checkpoint }}
+	d.lastWritten = earlier(im.Stopped, time.Now())
 	if err := d.find(ctx); err != nil {
 		return Outcome{}, err
 	} else if d.stage == ended {

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"heatsink/internal/cli/client"
 	"heatsink/internal/data/index"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
@@ -24,6 +26,7 @@ type Plan struct {
 	tags        []request.Tag
 	expiresBy   string
 	closedBy    string // the value of the source's wire.ClosedTag
+	heatsinks   bool   // the source is a cluster, and not DynamoDB or its emulator
 	readable    int64  // the units a second that the source can serve now
 }
 
@@ -88,6 +91,7 @@ func survey(ctx context.Context, from Caller, name string) (*Plan, error) {
 	_ = call(ctx, from, "DescribeContinuousBackups", object{"TableName": name}, &backups) // a service without the call has no such backups
 	p.lose(backups.ContinuousBackupsDescription.PointInTimeRecoveryDescription.PointInTimeRecoveryStatus == "ENABLED", "point-in-time recovery")
 
+	p.askHeatsink(ctx, from)
 	p.expiresBy, err = timeToLive(ctx, from, name)
 	p.lose(err != nil, "its time to live, if it has one, which could not be read (%v)", err)
 	tags, err := listTags(ctx, from, p.description.TableArn)
@@ -107,6 +111,18 @@ func survey(ctx context.Context, from Caller, name string) (*Plan, error) {
 		}
 	}
 	return p, ctx.Err()
+}
+
+// askHeatsink makes a call that only a cluster knows. DynamoDB's emulator has the same region in its streams' ARNs.
+func (p *Plan) askHeatsink(ctx context.Context, from Caller) {
+	if d := p.description; !strings.HasPrefix(d.TableArn, request.ARNPrefix) && !strings.Contains(d.LatestStreamArn, ":"+request.StreamRegion+":") {
+		return
+	}
+	var prepared struct{ Announcement *struct{} }
+	err := from.CallAs(ctx, rand.Text(), client.Operator+"DescribePreparation", object{"TableName": p.Name}, &prepared)
+	p.heatsinks = !client.IsType(err, "UnknownOperationException") && !client.IsType(err, "InvalidAction")
+	p.lose(p.heatsinks && err != nil, "its announcement, if it has one, which could not be read (%v)", err)
+	p.lose(prepared.Announcement != nil, `its announcement: make that again with "heatsink prepare"`) // of listed keys only hashes are stored
 }
 
 func (p *Plan) lose(when bool, format string, args ...any) {

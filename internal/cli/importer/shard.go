@@ -24,7 +24,7 @@ const (
 	shortRecords, shortBytes = 500, 512 << 10
 	// recent allows for records' dates, which are rounded down to the second, and for their way into the stream.
 	recent = 2 * time.Second
-	// skew is more than a source's clock can differ from ours, since it takes our signatures.
+	// skew is more than a source's dates are likely to be wrong by. No record is left out on the strength of it.
 	skew = 20 * time.Minute
 	// slowWrite is how long a page may take to write before its table's budget is raised.
 	slowWrite = 500 * time.Millisecond
@@ -72,7 +72,8 @@ type stretch struct {
 	first, last    string // sequence numbers
 	records, bytes int
 	written        time.Time // the date of the last that isn't an expiry
-	next           string    // an iterator, or empty at the shard's end
+	next           string    // an iterator, if the source gave one
+	ended          bool      // the shard has no more
 	through        time.Time
 }
 
@@ -117,7 +118,7 @@ type shardReader struct {
 	*stream
 	id string
 	at place // its own copy, in which Done is the last that it has read
-	// replaying is set if the Iterator has expired. It can then only read the shard from its start, and leave out what is too old to matter.
+	// replaying is set if the Iterator has expired. It can then only read the shard from its start.
 	replaying bool
 }
 
@@ -141,42 +142,51 @@ func (s *stream) readShard(ctx context.Context, id string, at place) error {
 }
 
 func (r *shardReader) run(ctx context.Context, stretches chan<- stretch) error {
-	held, iterator := stretch{changes: changes{}}, r.at.Iterator
+	held, iterator, clock := stretch{changes: changes{}}, r.at.Iterator, shardClock{caughtUp: r.at.through}
 	for pause, quiet := busyPoll, false; ; {
-		asked := time.Now()
+		asked, closed := time.Now(), r.isClosed(r.id)
 		records, next, err := r.page(ctx, iterator)
 		if err != nil {
 			return err
 		}
-		before := held.bytes
+		before, dated := held.bytes, time.Time{}
 		for _, each := range records {
-			if r.at.Done = each.Dynamodb.SequenceNumber; r.replaying && each.date().Before(r.saved.Began.Add(-skew)) {
-				continue
-			} else if err := held.add(r.schema, each); err != nil {
+			if err := held.add(r.schema, each); err != nil {
 				return err
 			}
+			r.at.Done, dated, pause = each.Dynamodb.SequenceNumber, each.date(), busyPoll
+			clock.read(dated)
 		}
 		// An empty page needn't mean that there is no more, and a short one still less. So this is an estimate, on which no item's last state depends.
-		short, dated := len(records) < shortRecords && held.bytes-before < shortBytes, time.Time{}
-		if len(records) > 0 {
-			dated, pause = records[len(records)-1].date(), busyPoll
+		short := len(records) < shortRecords && held.bytes-before < shortBytes
+		atEnd := short && !closed && next != "" && (asked.Sub(dated) < recent || len(records) == 0 && quiet)
+		if quiet = atEnd || len(records) == 0; atEnd {
+			clock = shardClock{caughtUp: asked}
 		}
-		atEnd := short && !r.isClosed(r.id) && (asked.Sub(dated) < recent || len(records) == 0 && quiet)
-		if quiet = atEnd || len(records) == 0; atEnd || dated.After(asked) {
-			dated = asked
+		// A missing iterator alone may be the source's slip. The shard must have been listed as closed before this page was asked for.
+		if held.ended = next == "" && closed && len(records) == 0; next == "" && !closed {
+			signal(r.relist)
 		}
-		iterator, held.next, held.through = next, next, dated
-		if next == "" || !r.mustGather(held, atEnd) {
+		if next != "" || len(records) > 0 {
+			iterator = next
+		}
+		held.next, held.through = iterator, earlier(clock.through(), asked)
+		r.replaying = r.replaying && !atEnd && dated.Before(r.saved.Began.Add(skew))
+		if r.replaying && held.bytes >= maxGathered && !dated.IsZero() && dated.Before(r.saved.Began.Add(-skew)) {
+			return gap{fmt.Errorf("its place in the shard %s has expired, and that has too many older records to go through again", r.id)}
+		}
+		if held.ended || !r.mustGather(held) {
 			select {
 			case stretches <- held:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
+			if held.ended {
+				return nil
+			}
 			held = stretch{changes: changes{}}
 		}
-		if next == "" {
-			return nil
-		} else if atEnd && !r.awaited() {
+		if atEnd && !r.awaited() {
 			wait.For(ctx, pause-time.Since(asked))
 			pause = min(2*pause, idlePoll)
 		} else if short {
@@ -185,9 +195,24 @@ func (r *shardReader) run(ctx context.Context, stretches chan<- stretch) error {
 	}
 }
 
+// A shardClock tells up to when, by our clock, a shard has been read. The source's may be ahead by any amount, so only the differences between its dates count.
+type shardClock struct {
+	caughtUp    time.Time // by ours. Every record since was made later
+	first, last time.Time // the dates of those
+}
+
+func (c *shardClock) read(date time.Time) { c.first, c.last = cmp.Or(c.first, date), date }
+
+func (c *shardClock) through() time.Time {
+	if c.last.IsZero() {
+		return c.caughtUp
+	}
+	return earlier(c.last, c.caughtUp.Add(c.last.Sub(c.first))) // the first may be from long before, in a replay
+}
+
 // mustGather reports whether the table may have later states of the stretch's items.
-func (r *shardReader) mustGather(held stretch, atEnd bool) bool {
-	return precedes(r.at.Done, r.at.Sent) || r.replaying && !atEnd && held.through.Before(r.saved.Began.Add(skew)) && held.bytes < maxGathered
+func (r *shardReader) mustGather(held stretch) bool {
+	return precedes(r.at.Done, r.at.Sent) || r.replaying && held.bytes < maxGathered
 }
 
 // page goes on from the last record that was read, if the iterator is empty or has expired.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/data/item"
-	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/sys/wait"
 )
 
@@ -51,6 +49,9 @@ type stream struct {
 	save   func() error // the position, as it is when this is called or later
 	pages  *pages
 	count  func(records int)
+	relist chan struct{} // a shard has ended, or seems to have
+	// heatsinks is whether its shards never rotate.
+	heatsinks bool
 
 	mu      *sync.Mutex // also guards the checkpoint that holds the position
 	saved   *position
@@ -67,17 +68,14 @@ func (s *stream) call(ctx context.Context, name string, in, out any) error {
 	return s.from.CallAs(ctx, rand.Text(), client.Streams+name, in, out)
 }
 
-func (s *stream) isHeatsinks() bool {
-	return strings.Contains(s.saved.ARN, ":"+request.StreamRegion+":")
-}
-
 type listedShard struct {
 	ID                  string `json:"ShardId"`
 	Parent              string `json:"ParentShardId"`
 	SequenceNumberRange struct{ StartingSequenceNumber, EndingSequenceNumber string }
 }
 
-// list returns the stream's status from before its shards were listed.
+// list returns the stream's status from before its shards were listed. That is DISABLED only if every page says so:
+// each may come from another router, and one that is behind may lack the newest shards.
 func (s *stream) list(ctx context.Context) (status string, shards []listedShard, _ error) {
 	for in := (object{"StreamArn": s.saved.ARN}); ; {
 		var out struct {
@@ -92,7 +90,10 @@ func (s *stream) list(ctx context.Context) (status string, shards []listedShard,
 			return "", nil, fmt.Errorf("listing its stream's shards: %w", err)
 		}
 		page := out.StreamDescription
-		if status, shards = cmp.Or(status, page.StreamStatus), append(shards, page.Shards...); status == "" {
+		if status == "" || status == "DISABLED" {
+			status = page.StreamStatus
+		}
+		if shards = append(shards, page.Shards...); status == "" {
 			return "", nil, errors.New("its answer to DescribeStream has no StreamStatus")
 		} else if page.LastEvaluatedShardId == "" {
 			return status, shards, nil
@@ -152,7 +153,6 @@ func (s *stream) begin(ctx context.Context) error {
 // run returns nil only once the stream is disabled, and every record that it will ever have has been applied.
 func (s *stream) run(ctx context.Context) error {
 	all, ctx := errgroup.WithContext(ctx)
-	ends := make(chan struct{}, 1)
 	all.Go(func() error {
 		for pause := soonestListing; ; pause = min(2*pause, latestListing) {
 			status, shards, err := s.list(ctx)
@@ -165,7 +165,7 @@ func (s *stream) run(ctx context.Context) error {
 			}
 			for id, at := range next.begin {
 				all.Go(func() error {
-					defer signal(ends)
+					defer signal(s.relist)
 					return s.readShard(ctx, id, at)
 				})
 			}
@@ -176,7 +176,7 @@ func (s *stream) run(ctx context.Context) error {
 				return ctx.Err()
 			}
 			select {
-			case <-ends:
+			case <-s.relist:
 				pause = soonestListing / 2
 			case <-time.After(pause - soonestListing):
 			case <-ctx.Done():
@@ -209,25 +209,30 @@ func (s *stream) review(listed []listedShard, disabled bool) (next schedule, _ e
 		if places[shard.ID] == nil {
 			places[shard.ID] = &place{Parent: shard.Parent, Start: shard.SequenceNumberRange.StartingSequenceNumber, through: through}
 		}
-		places[shard.ID].closed, present[shard.ID] = shard.SequenceNumberRange.EndingSequenceNumber != "", true
+		p := places[shard.ID]
+		p.closed, present[shard.ID] = p.closed || disabled || shard.SequenceNumberRange.EndingSequenceNumber != "", true
 		children[shard.Parent]++
 	}
 	next.begin, next.ended = map[string]place{}, disabled
 	orphan := ""
 	for id, p := range places {
+		p.closed = p.closed || children[id] > 0
 		switch parent := places[p.Parent]; {
 		case !p.Ended.IsZero():
-			p.Retired = p.Retired || children[id] > 0 || disabled || !present[id] && time.Since(p.Ended) > shardMemory
+			p.Retired = p.Retired || children[id] > 0 || disabled || !present[id] // one that has been trimmed gets no more children
 			next.waits = next.waits || !p.Retired
 			continue
 		case p.reading:
 		case p.Parent != "" && parent == nil:
 			orphan = p.Parent
 		case parent != nil && parent.Ended.IsZero():
-		case parent != nil && p.Iterator == "" && children[p.Parent] == 1 && s.isHeatsinks():
+		case parent != nil && p.Iterator == "" && children[p.Parent] == 1 && s.heatsinks:
 			// Heatsink's shards don't rotate, and have two children when their table grows.
 			return next, gap{errors.New("it has been salvaged, and may have lost writes that this cluster still has. Save those first, if you want them")}
 		default:
+			if p.through = later(p.through, through); parent != nil {
+				p.through = later(p.through, parent.through)
+			}
 			p.Parent, p.reading = "", true
 			next.begin[id] = *p
 		}
@@ -265,23 +270,24 @@ func (s *stream) apply(ctx context.Context, id string, next stretch) error {
 	}
 	s.count(next.records)
 	s.change(id, func(p *place) {
-		if next.through.After(p.through) {
-			p.through = next.through
+		if p.through = later(p.through, next.through); !next.written.IsZero() {
+			s.written = lastWrite{time.Now(), later(s.written.dated, next.written)}
 		}
-		if !next.written.IsZero() {
-			s.written = lastWrite{time.Now(), slices.MaxFunc([]time.Time{s.written.dated, next.written}, time.Time.Compare)}
-		}
-		if p.Done, s.unsaved = cmp.Or(next.last, p.Done), s.unsaved || next.records > 0; next.next == "" {
+		if p.Done, s.unsaved = cmp.Or(next.last, p.Done), s.unsaved || next.records > 0; next.ended {
 			*p = place{Ended: time.Now(), through: p.through}
 		} else if p.Iterator != "" {
 			p.Iterator = next.next
 		}
 	})
-	if next.next == "" {
+	if next.ended {
 		return s.save()
 	}
 	return nil
 }
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
 
 func (s *stream) change(id string, change func(*place)) {
 	s.mu.Lock()

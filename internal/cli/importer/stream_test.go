@@ -11,7 +11,7 @@ import (
 )
 
 func streamWith(region string, places map[string]*place) *stream {
-	return &stream{mu: new(sync.Mutex), saved: &position{ARN: "arn:aws:dynamodb:" + region + ":1:table/a/stream/1", Shards: places}}
+	return &stream{mu: new(sync.Mutex), heatsinks: region == "ddblocal", saved: &position{ARN: "arn:aws:dynamodb:" + region + ":1:table/a/stream/1", Shards: places}}
 }
 
 func TestAShardIsReadOnlyOnceItsParentHasBeen(t *testing.T) {

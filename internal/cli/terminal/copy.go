@@ -59,7 +59,7 @@ func sourceTrouble(job *importer.Copy) func() string {
 }
 
 func (c *Import) copyTables(ctx context.Context) error {
-	job := new(importer.Copy)
+	job := &importer.Copy{Stopped: time.Now()}
 	if err := c.aim(job); err != nil {
 		return err
 	}

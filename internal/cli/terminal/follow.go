@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,18 +52,22 @@ func (c *Import) follow(ctx context.Context) error {
 		}
 		fmt.Fprintln(os.Stderr, "NOT FOLLOWED for now:", harmless(err.Error())) // one table mustn't keep a standby from starting
 	}
-	if c.DryRun {
+	if c.DryRun && !c.Cutover {
 		return c.rehearse(plans)
 	} else if err := c.reach(ctx); err != nil {
 		return err
+	} else if c.DryRun {
+		if err := job.CheckCutover(ctx, plans); err != nil {
+			return err
+		}
+		return c.say(object{"NotCarriedOver": announce(plans...)}, "All %d tables can be cut over. Nothing was changed, since this is a dry run.", len(plans))
 	} else if err := serveMetrics(c.Metrics, job); err != nil {
 		return err
 	}
 	defer reportProgress(ctx, &job.Counts, standing(job))()
-	if c.Cutover {
-		return c.cutOver(ctx, job, plans)
+	if lost := announce(plans...); c.Cutover {
+		return c.cutOver(ctx, job, plans, lost)
 	}
-	announce(plans...)
 	if err := job.Run(ctx, plans); ctx.Err() == nil {
 		return err
 	}
@@ -72,7 +77,7 @@ func (c *Import) follow(ctx context.Context) error {
 func (c *Import) rehearse(plans []*importer.Plan) (err error) {
 	lost := announce(plans...)
 	for _, p := range plans {
-		if unfit := p.Followable(); unfit != nil {
+		if unfit := cmp.Or(p.Followable(), p.CanBeCutOver()); unfit != nil {
 			err = errors.Join(err, fmt.Errorf("table %q: %w", p.Name, unfit))
 		}
 	}
@@ -82,7 +87,7 @@ func (c *Import) rehearse(plans []*importer.Plan) (err error) {
 	return c.say(object{"NotCarriedOver": lost}, "All %d tables can be followed. Nothing was changed, since this is a dry run.", len(plans))
 }
 
-func (c *Import) cutOver(ctx context.Context, job *importer.Follow, plans []*importer.Plan) error {
+func (c *Import) cutOver(ctx context.Context, job *importer.Follow, plans []*importer.Plan, lost losses) error {
 	began, names := time.Now(), []string{}
 	if err := job.Cutover(ctx, plans); ctx.Err() != nil {
 		return errors.New("interrupted. Keep the writers stopped, and run this again")
@@ -92,7 +97,7 @@ func (c *Import) cutOver(ctx context.Context, job *importer.Follow, plans []*imp
 	for _, p := range plans {
 		names = append(names, p.Name)
 	}
-	return c.say(object{"Opened": names}, "All %d tables have caught up, in %v, and are open. Start the writers on this cluster.", len(names), time.Since(began).Round(100*time.Millisecond))
+	return c.say(object{"Opened": names, "NotCarriedOver": lost}, "All %d tables have caught up, in %v, and are open. Start the writers on this cluster.", len(names), time.Since(began).Round(100*time.Millisecond))
 }
 
 // standing returns the rest of each line of progress.

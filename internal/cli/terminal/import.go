@@ -87,7 +87,7 @@ func (c *Import) loadExport(ctx context.Context, table, folder string) error {
 	if err := c.reach(ctx); err != nil {
 		return err
 	}
-	im := &importer.Import{Export: export, Plan: plan, To: c.client, Checkpoint: cmp.Or(c.Checkpoint, table+".import.json"), Budget: c.CopyBudget}
+	im := &importer.Import{Export: export, Plan: plan, To: c.client, Checkpoint: cmp.Or(c.Checkpoint, table+".import.json"), Budget: c.CopyBudget, Stopped: export.Made}
 	began := time.Now()
 	stop := reportProgress(ctx, &im.Counts, func() string {
 		return fmt.Sprintf("%s of %s read", humanize.IBytes(uint64(im.Read.Load())), humanize.IBytes(uint64(export.Bytes)))

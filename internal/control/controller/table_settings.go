@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -167,10 +168,13 @@ func requireForImport(now time.Duration, levels *Levels, t *wire.Table) error {
 	return levels.Require(now, level.Imports)
 }
 
-// noteOpening dates the change that opens a standby to applications. Signatures are dated to the second, by SDKs that set their clocks to the second,
-// so the date is two seconds early: otherwise the first writes would be refused. A cutover has seen its source idle for that long.
+// noteOpening dates the change that opens an imported table to applications. Signatures are dated to the second, by SDKs that set their clocks to the second,
+// so the date is two seconds early: otherwise the first writes would be refused. An import waits until its source's last write is older.
 func noteOpening(was, meta *wire.Table, dateMs int64) {
-	if _, standby := was.Tags[wire.StandbyTag]; standby && wire.ImportFence(maps.Keys(was.Tags)) != 0 && wire.ImportFence(maps.Keys(meta.Tags)) == 0 {
+	importing := func(t *wire.Table) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(t.Tags)), func(key string) bool { return strings.HasPrefix(key, wire.ImportSourceTag) })
+	}
+	if importing(was) && !importing(meta) {
 		meta.OpenedMs = dateMs - wire.OpeningQuiet.Milliseconds()
 	}
 }
