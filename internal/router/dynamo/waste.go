@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
@@ -27,16 +28,36 @@ const (
 // while each request costs its client as much as it costs us. But batches and huge bodies would fill the
 // stream to a node, which other tables share. So past the bound the router refuses the table's costly requests itself.
 // What it lets through is always more than the budget admits, or it would not be wasted.
+//
+// Leaders refuse keys that keep coming, and large items, long before they refuse the rest. So a refusal counts only against requests of its own sort.
 type waste struct {
-	mu    sync.Mutex
-	debts map[account]*debt
+	mu      sync.Mutex
+	debts   map[account]*debt
+	refused refusedKeys
 }
 
-// An account is one of a table's two budgets.
+// An account is one sort of request to one of a table's two budgets.
 type account struct {
 	table uint64
 	write bool
-	huge  bool // calls for one item that are over hugeBytes are kept apart, so that only they are ever refused as overweight
+	sort  wasteSort
+}
+
+type wasteSort uint8
+
+const (
+	smallItems wasteSort = iota // many in one call
+	largeItems
+	refusedBefore // for a key that its leader has lately refused, whatever their size
+	hugeCalls     // for one item, and over hugeBytes. Only these are ever refused as overweight
+)
+
+// sortBySize takes a call's work, and the number of its items.
+func sortBySize(work, items int) wasteSort {
+	if work > items*(heat.ModestBytes+entryBytes) {
+		return largeItems
+	}
+	return smallItems
 }
 
 type debt struct {
@@ -63,10 +84,21 @@ func (w *waste) note(now time.Time, a account, sent *wire.Request, reply *wire.R
 	switch {
 	case reply == overBudget || reply == overweight: // it was never sent
 	case reply.Refusal == wire.Refusal_TABLE_BUDGET && reply.Index == "": // an index's budget says nothing of the writes that don't feed it
-		w.charge(now, a, bytes, overBudget)
-	case a.huge && len(sent.Body) > hugeBytes: // most of it is the values of expressions, and only items cost units
+		w.charge(now, w.ofKey(now, a, sent.Hash), bytes, overBudget)
+		w.refused.add(now, a, sent.Hash)
+	case a.sort == hugeCalls && len(sent.Body) > hugeBytes: // most of it is the values of expressions, and only items cost units
 		w.charge(now, a, bytes, overweight)
+	case reply.Status == wire.Reply_DONE:
+		w.refused.remove(a, sent.Hash)
 	}
+}
+
+// ofKey returns the account of a request for this hash, given the one for its size.
+func (w *waste) ofKey(now time.Time, a account, hash uint64) account {
+	if a.sort != hugeCalls && w.refused.renew(now, a, hash) {
+		a.sort = refusedBefore
+	}
+	return a
 }
 
 func (w *waste) charge(now time.Time, a account, bytes int, refusal *wire.Reply) {

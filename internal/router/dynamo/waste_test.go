@@ -16,7 +16,7 @@ func TestWasteIsHeldToItsRate(t *testing.T) {
 	now, reads, sent := time.Now(), account{table: 1}, 0
 	for range seconds * 1000 {
 		if now = now.Add(time.Millisecond); w.refusal(now, reads) == nil {
-			w.note(now, reads, nil, leaderOverBudget, bytes)
+			w.note(now, reads, &wire.Request{Hash: uint64(sent)}, leaderOverBudget, bytes)
 			sent += bytes
 		} else {
 			w.note(now, reads, nil, overBudget, bytes) // which cost no node anything
@@ -29,7 +29,7 @@ func TestWasteIsHeldToItsRate(t *testing.T) {
 	if got := float64(sent) / wastePerSecond; got < seconds || got > seconds+1.1*wasteBurst.Seconds() {
 		t.Errorf("%.2f seconds' worth was wasted in %d", got, seconds)
 	}
-	w.note(now, reads, nil, leaderOverBudget, 1000*wastePerSecond)
+	w.note(now, reads, &wire.Request{Hash: 1}, leaderOverBudget, 1000*wastePerSecond)
 	if w.refusal(now.Add(defaultRetryAfterMs*time.Millisecond), reads) != nil {
 		t.Error("a client that waited as it was told is refused")
 	}
@@ -50,13 +50,15 @@ func TestATableOverItsBudgetIsRefusedItsCostlyRequestsAtTheRouter(t *testing.T) 
 		}
 	})
 	for write, c := range map[bool][2]string{false: {"BatchGetItem", `{'RequestItems':{` + keys + `}}`}, true: {"PutItem", putWith(text(2 * quickBytes))}} {
-		d.call(c[0], c[1]).has("X-Heatsink-Refusal", "table-budget")
-		d.server.waste.mu.Lock()
-		if d.server.waste.debts[account{table: 1, write: write}] == nil {
-			t.Errorf("a refused %s wasn't counted", c[0])
+		for _, sort := range []wasteSort{map[bool]wasteSort{true: largeItems}[write], refusedBefore} {
+			d.call(c[0], c[1]).has("X-Heatsink-Refusal", "table-budget")
+			d.server.waste.mu.Lock()
+			if d.server.waste.debts[account{1, write, sort}] == nil {
+				t.Errorf("a refused %s wasn't counted", c[0])
+			}
+			d.server.waste.mu.Unlock()
 		}
-		d.server.waste.debts[account{table: 1, write: write}] = &debt{repaid: time.Now().Add(time.Hour), refusal: overBudget}
-		d.server.waste.mu.Unlock()
+		d.deepenDebts()
 		d.with(func() { sent = 0 })
 		began := time.Now()
 		d.call(c[0], c[1]).fails(400, "ProvisionedThroughputExceededException", "").has("X-Heatsink-Refusal", "table-budget")
@@ -95,11 +97,7 @@ func TestHugeExpressionsAreWasteThoughTheyAreServed(t *testing.T) {
 	huge := `{'TableName':'players','Key':{'pk':{'S':'bob'}},'ConditionExpression':'pk IN (:0,:1,:2)','ExpressionAttributeValues':{` +
 		numbered(`':%d':`+text(390_000), 3) + `}}`
 	d.call("DeleteItem", huge).fails(400, "ConditionalCheckFailedException", "")
-	d.server.waste.mu.Lock()
-	for _, debt := range d.server.waste.debts {
-		debt.repaid = time.Now().Add(time.Hour)
-	}
-	d.server.waste.mu.Unlock()
+	d.deepenDebts()
 	d.call("DeleteItem", huge).has("X-Heatsink-Refusal", "busy")
 	d.call("PutItem", putWith(text(390_000))).is(`{}`)
 }
@@ -109,7 +107,7 @@ func TestABatchFarOverItsBudgetIsThrottledOnlyIfNoAttemptWasStored(t *testing.T)
 	batch := `{'RequestItems':{'players':[{'PutRequest':{'Item':{'pk':{'S':'ann'},'pad':` + text(2*quickBytes) + `}}}]}}`
 	d.call("BatchWriteItem", batch, sdkIDHeader, "stored", sdkCountHeader, "attempt=1").is(`{'UnprocessedItems':{}}`)
 	d.server.waste.mu.Lock()
-	d.server.waste.debts = map[account]*debt{{table: 1, write: true}: {repaid: time.Now().Add(time.Hour), refusal: overBudget}}
+	d.server.waste.debts = map[account]*debt{{1, true, largeItems}: {repaid: time.Now().Add(time.Hour), refusal: overBudget}}
 	d.server.waste.mu.Unlock()
 	d.interceptWith(func(r *wire.Request) *wire.Reply {
 		if string(r.RequestId) != "stored" && r.Kind != wire.Request_INQUIRY {
@@ -124,5 +122,52 @@ func TestABatchFarOverItsBudgetIsThrottledOnlyIfNoAttemptWasStored(t *testing.T)
 		if took := time.Since(began); took < wastePause {
 			t.Errorf("it could be sent again after %v", took)
 		}
+	}
+}
+
+// deepenDebts takes each account that has any waste far past its bound.
+func (d *door) deepenDebts() {
+	d.server.waste.mu.Lock()
+	defer d.server.waste.mu.Unlock()
+	for _, debt := range d.server.waste.debts {
+		debt.repaid = time.Now().Add(time.Hour)
+	}
+}
+
+// F1004
+func TestRefusedLargeSavesCostNoOtherKeyItsBatch(t *testing.T) {
+	d := openDoor(t)
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if r.Hash == hashOf("match") {
+			return leaderOverBudget
+		}
+		return nil
+	})
+	for range 2 {
+		d.call("PutItem", `{'TableName':'players','Item':{'pk':{'S':'match'},'pad':`+text(60_000)+`}}`).has("X-Heatsink-Refusal", "table-budget")
+	}
+	d.deepenDebts()
+	puts := numbered(`{'PutRequest':{'Item':{'pk':{'S':'%d'},'pad':`+text(600)+`}}}`, 25)
+	d.call("BatchWriteItem", `{'RequestItems':{'players':[`+puts+`]}}`).is(`{'UnprocessedItems':{}}`)
+}
+
+func TestKeysThatAreRefusedAgainAndAgainAreWasteOnlyAgainstThemselves(t *testing.T) {
+	const keys, bytes = 1000, 1000
+	var w waste
+	now, writes, sent := time.Now(), account{table: 1, write: true}, 0
+	for i := range uint64(100 * keys) {
+		if now = now.Add(100 * time.Microsecond); w.refusal(now, w.ofKey(now, writes, i%keys)) == nil {
+			w.note(now, writes, &wire.Request{Hash: i % keys}, leaderOverBudget, bytes)
+			sent += bytes
+		}
+		if w.refusal(now, w.ofKey(now, writes, keys+i)) != nil {
+			t.Fatal("a new key is refused unseen")
+		}
+	}
+	if sent > 15*wastePerSecond {
+		t.Errorf("%d bytes were wasted in 10 s", sent)
+	}
+	if w.note(now, writes, &wire.Request{Hash: 7}, &wire.Reply{Status: wire.Reply_DONE}, bytes); w.ofKey(now, writes, 7) != writes {
+		t.Error("a key that has been served still counts as refused")
 	}
 }
