@@ -38,10 +38,10 @@ func (ps pools) note(now time.Duration, client uint32, backToBack bool) {
 }
 
 // seat reports whether the ticket may go on waiting. It is asked in the queue's order, and only one whose rank is in its way can lose.
-// A key's first visit needs no seat, nor does a request that an outage has held up. And none is
+// A key's first read and its first write need no seat, nor does a request that an outage has held up. And none is
 // taken away beside a line of ordinary requests, which would only fill it, and has rules of its own.
 func (ps pools) seat(now time.Duration, tk *Ticket, in obstacle, limit *pressure) bool {
-	if tk.client == 0 || !tk.key.Returned() || tk.piledUp() || tk.stale || tk.spared || tk.cleared {
+	if tk.client == 0 || !tk.key.Repeats(tk.kind) || tk.piledUp() || tk.stale || tk.spared || tk.cleared {
 		return true
 	}
 	mayLose := (in == atLevel || in == atCeiling) && now-limit.lines[ordinaryLine].looked > recovery

@@ -23,7 +23,8 @@ const (
 
 	// A queue of no more than Stragglers requests is no sign of an overload.
 	Stragglers = 8
-	// A longer one is stuck once it has kept its length for outrun, and its requests have waited for stuckWait in all meanwhile.
+	// A longer one is stuck once it has kept its length for a token's Life, and its requests have waited for stuckWait in all meanwhile.
+	// Any sooner, and it could be a burst of 2 s of the limit that is passing through full pools.
 	stuckWait = 64 * time.Second
 )
 
@@ -110,7 +111,7 @@ func (d *demand) watch(now time.Duration, waiting int, limit float64) {
 	if chance := 1 + math.Sqrt(float64(waiting))/2; min(waiting, d.queue) <= Stragglers || math.Abs(float64(waiting-d.queue)) > chance {
 		d.queue, d.queueSince = waiting, now
 	}
-	if flat := now - d.queueSince; flat < outrun || flat*time.Duration(waiting) < stuckWait {
+	if flat := now - d.queueSince; flat < Life || flat*time.Duration(waiting) < stuckWait {
 		return
 	}
 	d.fade(now)

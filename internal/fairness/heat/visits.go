@@ -49,6 +49,8 @@ type visits struct {
 	calm            bool          // at that visit
 	run             int           // requests in that visit
 	runBefore       int           // and in the one before
+	kinds           [Kinds]bool   // of the requests in that visit
+	kindsBefore     [Kinds]bool   // and in the one before
 	items           int           // like run, but with every item of a batch
 	uncounted       float64       // the part of a request that a batch's latest items come to
 	refused         bool          // a request has been, since its latest visit began
@@ -92,6 +94,10 @@ func (c *visitCost) learn(n, most float64) {
 func (v *visits) add(now time.Duration, o Offer) {
 	n := o.Shed
 	now = max(now-o.Waited, v.seen) // one that has been overtaken joins the latest visit
+	if now-v.seen >= burstGap {
+		v.kinds, v.kindsBefore = [Kinds]bool{}, v.kinds
+	}
+	v.kinds[o.Kind] = true
 	v.items++
 	v.uncounted += batchRequests / float64(max(o.Batch, batchRequests))
 	large := o.Batch > batchRequests && (v.items == largeBatch || v.items == 2*largeBatch)
@@ -133,7 +139,7 @@ func (v *visits) add(now time.Duration, o Offer) {
 		v.cost.learn(n, v.past.visits+v.latest.visits)
 		v.watched = o.Watched
 	}
-	v.visited, v.calm, v.cost.latest = now, o.Calm, 0
+	v.visited, v.calm, v.cost.latest, v.kindsBefore[o.Kind] = now, o.Calm, 0, v.kindsBefore[o.Kind] || v.run > 1
 }
 
 // isRetry reports whether the nth request of the latest visit is likely to be another attempt at one that was refused.

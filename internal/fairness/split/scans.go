@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
 )
 
 const (
@@ -67,4 +68,10 @@ func (s *Scans) Spread(rate float64) []Key {
 		keys = append(keys, Key{hash, rate / float64(len(s.starts))})
 	}
 	return keys
+}
+
+// WiderThanItsBudget reports whether a range would have been split in advance, if its table had partitions for its whole budget.
+// Scans that aren't parallel may split it for their bytes until it no longer is. That bound keeps them from splitting it without end.
+func WiderThanItsBudget(r keyspace.Range, s *wire.Settings) bool {
+	return s.Warm != nil && float64(s.ReadBudget+s.WriteBudget)*r.Share() > float64(s.Ceiling)/2
 }

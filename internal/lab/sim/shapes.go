@@ -8,7 +8,7 @@ import (
 
 // Shapes are the surges by which package scorecard judges the rules of fairness. Most are far harder than a tournament's opening.
 func Shapes() []Opening {
-	return slices.Concat(openingShapes(), crowdShapes(), pastShapes(), burstShapes(), itemShapes(), largeItemShapes(), linkShapes(), faultShapes())
+	return slices.Concat(openingShapes(), crowdShapes(), pastShapes(), burstShapes(), itemShapes(), largeItemShapes(), linkShapes(), faultShapes(), growthShapes())
 }
 
 const second = time.Second
@@ -188,5 +188,14 @@ func faultShapes() []Opening {
 			Traffic: Traffic{Duration: 20 * second, Writes: 0.7, Cold: 130, Players: 1000, SteadyKeys: 3, SurgeAt: 5 * second, Hot: 500, HotKeys: 20, Retries: 2},
 			Faults:  []Fault{{Kind: Pause, Node: 1, At: 10 * second, For: 1500 * ms}, {Kind: Pause, Node: 2, At: 10 * second, For: 1500 * ms}},
 		}),
+	}
+}
+
+// growthShapes have bystanders who ask for much more than they did, though never for more than the budget.
+func growthShapes() []Opening {
+	return []Opening{
+		shapeOf("on-demand", playersGrowBesideHotKeys()),
+		shapeOf("on-demand-crowds", playersGrowBesideHotKeys(), func(s *Scenario, _ *Traffic) { s.ForCrowds = true }),
+		shapeOf("round-ends", roundEnds(500)),
 	}
 }

@@ -92,3 +92,39 @@ func scriptedWrites(random *rand.Rand, from, to time.Duration, perSecond float64
 	}
 	return script
 }
+
+// playersGrowBesideHotKeys has three keys spend an on-demand table's spare budget. Players then grow to five ceilings, and five eighths of the budget.
+func playersGrowBesideHotKeys() Scenario {
+	return Scenario{
+		Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 200}, ReadBudget: 1600, WriteBudget: 1600, Partitions: 1, Reshape: true, OnDemand: true,
+		Traffic: Traffic{Duration: 22 * second, Cold: 50, SurgeAt: 2 * second, Hot: 1200, HotKeys: 3, HotUnits: 8},
+		Amend: func(t Traffic, all []Request) []Request {
+			more := Traffic{Duration: t.Duration, SurgeAt: 6 * second, Ramp: 10 * second, Hot: 19 * t.Cold, HotKeys: 1}
+			for _, r := range more.Arrivals(all[0].Hash) {
+				r.Class, r.Hash = Cold, rand.NewPCG(r.Hash, uint64(r.At)).Uint64()
+				all = append(all, r)
+			}
+			return all
+		},
+	}
+}
+
+// roundEnds has no hot key. Every 6 s, game servers load and save new players within 0.4 s, as many as 2 s of the write budget.
+func roundEnds(budget float64) Scenario {
+	const spread = 400 * ms
+	s := scriptedTable(budget, 2, 14*second)
+	s.Nodes, s.Ceiling, s.ReadBudget, s.GameServers, s.Traffic.SurgeAt = 3, productionCeiling, 4*budget, int(budget/125), 3*second
+	s.Script = func(seed uint64) []Request {
+		random := rand.New(rand.NewPCG(seed, 8))
+		script := scriptedWrites(random, 0, 14*second, budget/20, 0, 1, Cold)
+		for _, end := range []time.Duration{3 * second, 9 * second} {
+			for _, save := range scriptedWrites(random, end, end+spread, 2*budget/spread.Seconds(), 0, 1, Burst) {
+				load := save
+				load.Write, save.At = false, save.At+40*ms
+				script = append(script, load, save)
+			}
+		}
+		return script
+	}
+	return s
+}
