@@ -20,6 +20,15 @@ func Crowded(now time.Duration, t *Table, hash uint64) bool {
 	return k != nil && (k.Hot(now) || k.Stampedes(now, crowdShare*float64(t.settings.Ceiling)))
 }
 
+// Hot reports whether a key is hot or announced, as of its latest request.
+func Hot(now time.Duration, t *Table, hash uint64) bool {
+	if t.live == nil {
+		return false
+	}
+	k := t.live.keys.Find(hash)
+	return k != nil && k.Hot(now)
+}
+
 // onCeiling returns the ceiling's part of so many of the ticket's units.
 func (tk *Ticket) onCeiling(units float64) float64 { return units * (1 - tk.Deferred) }
 

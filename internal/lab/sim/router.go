@@ -122,8 +122,12 @@ func (r *router) open(t *table) *routing.Table {
 	return r.tables[t]
 }
 
-func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answer func(*wire.Reply)) {
+func (r caller) markIfAnnounced(t *table, req *wire.Request) {
 	req.Announced = t.event != nil && t.event.Names(r.w.wallMs(), req)
+}
+
+func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answer func(*wire.Reply)) {
+	r.markIfAnnounced(t, req)
 	r.core.Send(r.now(), r.open(t), req, deadline, r.gone, answer)
 	r.setAlarm()
 }

@@ -64,6 +64,7 @@ func (r caller) transact(tables []*table, requests []*wire.Request, answer func(
 	var text []byte
 	for i, t := range tables {
 		routed[i] = r.open(t)
+		r.markIfAnnounced(t, requests[i])
 		text = slices.Concat(text, []byte(t.name), requests[i].Key, requests[i].Body)
 	}
 	r.core.Transactions.Run(r.now(), routed, requests, wire.WriteDigest(text), r.now()+requestTimeout, r.gone, answer)

@@ -27,6 +27,7 @@ type change struct {
 	// exposed says that the index may have an entry of the item under this key, or may yet get one from a batch that has been sent.
 	exposed bool
 	owed    bool // see walk
+	hot     bool // its item's key was, when its record was filed
 
 	lane   *lane // nil while it waits for the item to be removed from other keys
 	place  *list.Element
@@ -47,6 +48,7 @@ type lane struct {
 	hash          uint64
 	changes       list.List
 	weight, bytes int
+	ordinary      int // changes that aren't hot
 
 	flying  bool
 	outlet  *outlet // in whose queue it is, unless it is flying
@@ -101,7 +103,7 @@ func (b *backlog) add(now time.Duration, s *Source, r partition.Record) *change 
 		s.spend(c.Record)
 		b.count(c, -1)
 	}
-	if c.Record = r; c.renewed == 0 {
+	if c.Record, c.hot = r, s.leader.Hot(r.Hash); c.renewed == 0 {
 		c.renewed = now
 	}
 	b.count(c, +1)
@@ -143,6 +145,9 @@ func (b *backlog) count(c *change, sign int) {
 
 func (l *lane) count(c *change, sign int) {
 	l.weight, l.bytes = l.weight+sign*weightOf(c.Change), l.bytes+sign*c.bytes()
+	if !c.hot {
+		l.ordinary += sign
+	}
 }
 
 // enqueue puts a change at the end of its lane, unless it has a place there.

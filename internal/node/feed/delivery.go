@@ -77,7 +77,7 @@ func (d *Delivery) Pay(now time.Duration) (finished bool) {
 			timeout := max(d.deadline-now, time.Millisecond)
 			req := &wire.Request{Kind: wire.Request_WRITE, Hash: p.part.Hash, Key: p.part.Key, Units: min(p.price-p.paid, d.lot), TimeoutMs: uint32(timeout.Milliseconds())}
 			req.Noticed = p.part.Again && p.paid == p.part.Credit // or a key would grow hot by being refused
-			req.Announced = d.event.NamesKey(req.Hash, req.Key)
+			req.Announced = p.part.OfHotKeys || d.event.NamesKey(req.Hash, req.Key)
 			p.waiting = true
 			if decision := d.gate.Admit(now, &p.ticket, req); decision.Verdict != admission.Waiting {
 				p.settle(now, decision)

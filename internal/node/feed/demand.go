@@ -18,6 +18,8 @@ const (
 	// Announced keys have ranks of their own, above all those.
 	unannouncedRanks, ranksPerDoubling = 128, 8
 	ranks                              = 2 * unannouncedRanks
+	// The writes of a table's hot keys have the highest, and don't count against the index's keys that they feed.
+	hotKeysRank = ranks - 1
 
 	// A quiet key can reach chanceRanks by chance: it takes about five writes.
 	chanceRanks = 21
@@ -29,7 +31,7 @@ const (
 // A demand ranks an index's keys by the writes that have lately been tried under each, refused ones too. Queues can't
 // stand in for that: a crowd of hot keys leaves each the room for only a change or two, which a quiet key has as well.
 //
-// Keys share its counters, so its size is fixed. Any goroutine may call spares.
+// Keys share its counters, so its size is fixed. Any goroutine may call count and spares.
 type demand struct {
 	counts [rows][1 << rowBits]atomic.Uint32
 	latest [ranks]atomic.Uint32 // writes since the last review
@@ -40,8 +42,8 @@ type demand struct {
 	taken, seconds float64 // changes that the index has taken, and in what time, over about the last indexLag
 }
 
-// spares counts a write, and reports whether it is among those that fit, given how many ranks do.
-func (d *demand) spares(hash uint64, announced bool, fitting int) bool {
+// count counts a write against a key of the index, and returns its rank.
+func (d *demand) count(hash uint64, announced bool) int {
 	count := uint32(math.MaxUint32)
 	for row := range rows {
 		count = min(count, d.counts[row][hash>>(row*rowBits)%(1<<rowBits)].Add(oneWrite)-oneWrite)
@@ -50,6 +52,11 @@ func (d *demand) spares(hash uint64, announced bool, fitting int) bool {
 	if announced {
 		rank += unannouncedRanks
 	}
+	return rank
+}
+
+// spares takes a write, and reports whether it is among those that fit, given how many ranks do.
+func (d *demand) spares(rank, fitting int) bool {
 	d.latest[rank].Add(1)
 	return rank < fitting || rank == fitting && d.ration.Add(-1) >= 0
 }

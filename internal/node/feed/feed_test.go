@@ -55,6 +55,7 @@ func (r *rig) setIndex(exists bool) *rig {
 
 func (r *rig) State() *wire.PartitionState { return r.state }
 func (r *rig) Hosts(uint64) []string       { return []string{"low", "high"} }
+func (r *rig) Hot(uint64) bool             { return false }
 func (r *rig) Wake()                       {}
 
 func (r *rig) Propose(cmd *wire.FeedCommand, done func(bool)) bool {

@@ -113,7 +113,7 @@ func (f *Feeder) Backlog() partition.Backlog {
 		return nil
 	}
 	if f.room.exhausted() {
-		return func(uint64, item.Key, int) wire.Refusal { return wire.Refusal_BUSY }
+		return func(uint64, item.Key, int, bool) wire.Refusal { return wire.Refusal_BUSY }
 	}
 	type state struct {
 		index   uint64
@@ -130,14 +130,14 @@ func (f *Feeder) Backlog() partition.Backlog {
 	if all == nil {
 		return nil
 	}
-	return func(index uint64, key item.Key, bytes int) wire.Refusal {
+	return func(index uint64, key item.Key, bytes int, ofHotKey bool) wire.Refusal {
 		for _, x := range all {
 			switch {
 			case x.index != index:
 			case scarce && x.waiting+bytes > most:
 				return wire.Refusal_BUSY
 			case x.refused != nil:
-				return x.refused.of(key)
+				return x.refused.of(key, ofHotKey)
 			}
 		}
 		return 0

@@ -84,16 +84,24 @@ type refusals struct {
 	demand      *demand
 	sparedRanks int
 	event       *wire.Preparation
-	crowded     bool // half of the room is taken, and the rest is kept from announced keys
+	crowded     bool // half of the room is taken, and the rest is kept from announced keys and the table's hot ones
 	// rations are the changes that each key with a long queue may yet take before the next review. A flood that was
 	// let in for all that time would come in pulses, each of which holds up the table's other writers.
 	rations map[string]*atomic.Int64
 }
 
-func (r *refusals) of(key item.Key) wire.Refusal {
+// of takes a write to a key of the index. One that a hot key of the table makes ranks as an announced key's, whichever key it feeds.
+func (r *refusals) of(key item.Key, ofHotKey bool) wire.Refusal {
 	hash := r.seed.Hash(key)
 	announced := r.event.NamesKey(hash, key)
-	spared := r.demand != nil && r.demand.spares(hash, announced, r.sparedRanks)
+	var spared bool
+	if r.demand != nil {
+		rank := hotKeysRank
+		if !ofHotKey {
+			rank = r.demand.count(hash, announced)
+		}
+		spared = r.demand.spares(rank, r.sparedRanks)
+	}
 	if cause := r.keys[string(key)]; cause != 0 {
 		return cause
 	}
@@ -102,7 +110,7 @@ func (r *refusals) of(key item.Key) wire.Refusal {
 	}
 	if spared {
 		return 0
-	} else if announced && r.crowded {
+	} else if (announced || ofHotKey) && r.crowded {
 		return wire.Refusal_HOT_KEY
 	}
 	cause, _ := r.partitions.Get(hash)

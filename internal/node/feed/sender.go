@@ -130,7 +130,7 @@ func (x *sender) send(now time.Duration, o *outlet) bool {
 
 // load takes a lane's oldest changes that may be sent.
 func load(l *lane, room int) cargo {
-	loaded := cargo{lane: l, part: &wire.FeedPart{Hash: l.hash, Key: []byte(l.key), Credit: l.credit, Again: l.refused}}
+	loaded := cargo{lane: l, part: &wire.FeedPart{Hash: l.hash, Key: []byte(l.key), Credit: l.credit, Again: l.refused, OfHotKeys: l.ordinary == 0}}
 	for e := l.changes.Front(); e != nil && room > 0 && (l.window == 0 || len(loaded.changes) < l.window); e = e.Next() {
 		if c := e.Value.(*change); c.source.maySend() {
 			c.exposed, c.renewed = true, 0

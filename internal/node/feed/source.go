@@ -21,6 +21,8 @@ const (
 // A Leader is a partition as its Source sees it. The functions that it is given are called later, and never from within its methods.
 type Leader interface {
 	State() *wire.PartitionState
+	// Hot reports whether the changes of a key of the table are to rank as a hot key's.
+	Hot(hash uint64) bool
 	// Propose reports whether it has logged the command. If so, done follows, with false also if the outcome is unknown.
 	Propose(cmd *wire.FeedCommand, done func(took bool)) bool
 	// Read runs a job on a disk that holds all that has been applied. If its work isn't zero, the budget for background work pays that.

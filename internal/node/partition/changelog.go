@@ -171,15 +171,16 @@ func joinFeeds(left, right *wire.PartitionState) {
 }
 
 // A Backlog says why a write may not add so many bytes to what waits for one key of a global index, or returns zero if it may.
-type Backlog func(index uint64, key item.Key, bytes int) wire.Refusal
+// The write is a hot key's if its own key in the table is, or its transaction's.
+type Backlog func(index uint64, key item.Key, bytes int, ofHotKey bool) wire.Refusal
 
 // refusal returns the outcome of a write whose change an index can't take now.
-func (l layout) refusal(backlog Backlog, c *wire.Change) (o Outcome, refused bool) {
+func (l layout) refusal(backlog Backlog, c *wire.Change, ofHotKey bool) (o Outcome, refused bool) {
 	if backlog == nil {
 		return o, false
 	}
 	for _, r := range recordsOf(c) {
-		if cause := backlog(r.Index, r.Key, r.SizeVT()); cause != 0 {
+		if cause := backlog(r.Index, r.Key, r.SizeVT(), ofHotKey); cause != 0 {
 			return Outcome{Refusal: cause, Index: l.globals[slices.Index(l.globalIDs, r.Index)].Name}, true
 		}
 	}

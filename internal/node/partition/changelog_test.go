@@ -80,7 +80,7 @@ func TestAWriteIsCheckedPricedAndRefusedForAGlobalIndex(t *testing.T) {
 
 	req := put(key, number("g", 5), number("n", 1)).as("id").request()
 	basis := BasisOf(tb.parts[0].state, 0)
-	basis.Backlog = func(index uint64, key item.Key, _ int) wire.Refusal {
+	basis.Backlog = func(index uint64, key item.Key, _ int, _ bool) wire.Refusal {
 		return map[bool]wire.Refusal{true: wire.Refusal_HOT_KEY}[index == byGuild.Table && key.Name() == "5"]
 	}
 	if e := basis.Evaluate(tb.parts[0].disk, req, nil, unlimited, unlimited); e.Command != nil || e.Refusal != wire.Refusal_HOT_KEY || e.Index != "by-guild" {

@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/feed"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // feeders gives turns to the tables that have changes for their global indexes (package feed). They all take them together, to share packets.
@@ -126,6 +128,10 @@ func (f *feeding) unsettled(statuses []*wire.FeedStatus) bool {
 }
 
 func (f *feeding) State() *wire.PartitionState { return f.l.g.replica.State() }
+
+func (f *feeding) Hot(hash uint64) bool {
+	return admission.Hot(f.l.s.now, f.l.g.table.admission, hash) && f.l.s.host.Level().Allows(level.HotKeysCosts)
+}
 
 // Propose may use the disks' reserves, since deleting records makes room.
 func (f *feeding) Propose(cmd *wire.FeedCommand, done func(took bool)) bool {

@@ -48,6 +48,7 @@ type itemWrites struct {
 	lock      *wire.Lock
 	saved     uint32 // see partition.Basis.AddUndo
 	straddled uint32 // see partition.Item
+	hot       bool   // see partition.Basis.HotKey
 	calls     []*call
 	paid      []uint32
 
@@ -101,6 +102,7 @@ func (j *writeJob) handOut() {
 		if it.item.Key = it.queue.place; st.Transactions != nil || it.queue.locking > 0 {
 			it.lock = l.locks.logged(it.queue.place)
 		}
+		it.hot = j.basis.Backlog != nil && admission.Hot(l.s.now, l.g.table.admission, it.calls[0].req.Hash)
 		if j.basis.KeepsCut() {
 			it.saved, it.straddled = it.queue.saved(st.Fence), it.straddledNow()
 		}
@@ -166,7 +168,7 @@ func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *
 	if it.evaluations = it.evaluations[:0]; work.spent() {
 		return false
 	}
-	it.before = it.item.From(disk)
+	it.before, basis.HotKey = it.item.From(disk), it.hot
 	work.bytes -= basis.UndoBytes(it.before)
 	state, changeBytes := it.start(), 0
 	for i, c := range it.calls {

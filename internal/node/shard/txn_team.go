@@ -39,7 +39,7 @@ func formTeam(s *server, g *group, from Client, req *wire.Request) {
 	}
 	t := &team{s: s, client: from, id: req.Id}
 	t.result.Parts = make([]*wire.TransactionResult_Part, 1+len(step.Others))
-	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, OtherDigest: step.OtherDigest, PlainDigest: step.PlainDigest, Unquoted: step.Unquoted, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
+	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, OtherDigest: step.OtherDigest, PlainDigest: step.PlainDigest, Unquoted: step.Unquoted, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists, OfHotKey: step.OfHotKey}
 	if len(step.Locked) > 0 { // the members must all be void or none, even if the step names no cut
 		shared.Cuts = cmp.Or(step.Cuts, new(wire.CutNumbers))
 	}

@@ -97,6 +97,7 @@ func (t *transaction) anchor() *part {
 }
 
 // divide returns the anchor and the rest of its partition, then the other parts that are hot, and then the cold ones.
+// A step is prepaid as a whole, so an anchor that is takes no part that isn't.
 // An anchor whose writes are combined stands alone, so that it can share its log entry with other transactions.
 func (t *transaction) divide() (deciders, hot, cold []*part) {
 	anchor := t.anchor()
@@ -106,7 +107,9 @@ func (t *transaction) divide() (deciders, hot, cold []*part) {
 	for _, p := range t.parts {
 		switch {
 		case p == anchor:
-		case !crowd.combines && !t.tooLarge && p.table == anchor.table && p.table.routes.at(p.req.Hash) == hashes:
+		case t.ofHotKey && t.heat(p) == 0 && t.short(p): // see payForPartners
+			cold = append(cold, p)
+		case !crowd.combines && !t.tooLarge && p.table == anchor.table && p.table.routes.at(p.req.Hash) == hashes && (p.prepaid || !anchor.prepaid):
 			deciders = append(deciders, p)
 		case t.heat(p) > 0:
 			hot = append(hot, p)

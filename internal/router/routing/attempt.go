@@ -118,6 +118,9 @@ func (a *attempt) prepare() {
 		return
 	case len(a.hot) > 0:
 		wave, a.hot = a.hot[:1], a.hot[1:]
+	case a.ofHotKey && slices.ContainsFunc(a.cold, a.short):
+		a.payForPartners()
+		return
 	case slices.ContainsFunc(a.cold, a.short):
 		wave = slices.DeleteFunc(slices.Clone(a.cold), func(p *part) bool { return !a.short(p) })
 		a.cold = slices.DeleteFunc(a.cold, a.short)
@@ -135,7 +138,7 @@ func (a *attempt) prepare() {
 		step.WholePrice = priceOf(a.parts)
 		step.Cuts = a.cuts[p.table.id]
 		req := a.request(p, wire.Request_WRITE, step)
-		// It is a hot key's load, and so gives way in windows and inboxes. Its leader still admits it by its own key.
+		// It is a hot key's load, and so gives way in windows and inboxes.
 		req.Announced = req.Announced || a.deciders[0].req.PaysFirst()
 		a.send(p, req, a.deadline-2*lastTry, func(reply *wire.Reply) {
 			if a.stepTime == 0 && a.heat(p) == 0 {

@@ -1,6 +1,10 @@
 package routing
 
-import "heatsink/internal/rpc/wire"
+import (
+	"slices"
+
+	"heatsink/internal/rpc/wire"
+)
 
 // As a rule each step pays for its own item. But a transaction may cost more than its table's budget has at one time. Its first locks would
 // then be given up as stale while its last items waited for tokens. So its leaders have it pay the budget first, all at once, as a page does.
@@ -63,11 +67,7 @@ func prepay(t *transaction, dear *part) {
 			payers = append(payers, p)
 		}
 	}
-	pay := func(p *part) *wire.Request {
-		req := t.request(p, wire.Request_GET, &wire.Step{Role: wire.Step_PAY, Reads: !t.writes})
-		req.PageStep, req.Units, req.Strong = wire.PageStep_PAYMENT, p.tablePrice, false
-		return req
-	}
+	pay := func(p *part) *wire.Request { return t.payment(p, p.tablePrice) }
 	t.each(payers, t.deadline-lastAttempt, pay, func(replies []*wire.Reply) {
 		for i, reply := range replies {
 			if reply.Status != wire.Reply_DONE {
@@ -81,5 +81,34 @@ func prepay(t *transaction, dear *part) {
 			}
 		}
 		t.begin()
+	})
+}
+
+// payment asks a part's leader for so many units of its table's budget.
+func (t *transaction) payment(p *part, units uint32) *wire.Request {
+	req := t.request(p, wire.Request_GET, &wire.Step{Role: wire.Step_PAY, Reads: !t.writes})
+	req.PageStep, req.Units, req.Strong = wire.PageStep_PAYMENT, units, false
+	return req
+}
+
+// payForPartners has a hot key's transaction pay at once for its cold items in a table that is short of tokens, and then carries on preparing.
+// They get only what ordinary keys leave. One by one, many transactions would each get a part of that, and hold their locks while they waited for the rest.
+func (a *attempt) payForPartners() {
+	table := a.cold[slices.IndexFunc(a.cold, a.short)].table
+	partners := slices.DeleteFunc(slices.Clone(a.cold), func(p *part) bool { return p.table != table || p.prepaid })
+	payer := partners[a.r.random.IntN(len(partners))]
+	req := a.payment(payer, priceOf(partners))
+	req.Step.OfHotKey, req.Step.Begun = true, a.reservation.part != nil && a.reservation.part.table == table
+	a.send(payer, req, a.deadline-2*lastTry, func(reply *wire.Reply) {
+		if reply.Status != wire.Reply_DONE {
+			a.stopped, a.refusal = payer, reply
+			a.abort()
+			a.giveUp()
+			return
+		}
+		for _, p := range partners {
+			p.prepaid, p.tablePrice = true, 0
+		}
+		a.prepare()
 	})
 }

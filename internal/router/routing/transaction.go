@@ -49,6 +49,7 @@ type transaction struct {
 	attempts int
 	claim    claim
 	mayQuote bool // it has yet to ask for its items' true prices
+	ofHotKey bool // one of its keys is hot or announced, so the others are that key's cost
 	tooLarge bool // for one step to hold a partition's items
 
 	reservation reservation
@@ -103,6 +104,7 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 		req.Table = tables[i].id
 		r.shedder.Stamp(now, req)
 		t.parts, t.weight, hottest = append(t.parts, &part{index: i, table: tables[i], req: req}), t.weight+weigh(req), max(hottest, req.Heat)
+		t.ofHotKey = t.ofHotKey || req.PaysFirst() && co.Gate.Allows(level.HotKeysCosts)
 	}
 	if !r.capacity.enter(t.weight, hottest) {
 		r.stats.OverCapacity++
@@ -161,7 +163,8 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 		if t.mayQuote {
 			step.Unquoted = uint32(len(t.parts))
 		}
-		step.Begun = p.begun && kind == wire.Request_GET // a step that locks must not wait longer, since its siblings hold their locks meanwhile
+		step.OfHotKey = t.ofHotKey && (t.heat(p) == 0 || given.PaysFirst()) // a key that is only contended must be seen to come, or it could never prove hot
+		step.Begun = p.begun && kind == wire.Request_GET                    // a step that locks must not wait longer, since its siblings hold their locks meanwhile
 		if step.Follows, step.TablePrice = p.follows, p.tablePrice; p.prepaid {
 			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
 		}
@@ -179,7 +182,7 @@ func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, t
 	c := newCall(t.r, p.table, req, deadline, t.gone, nil)
 	c.weight, c.step, c.answer = 0, true, func(reply *wire.Reply) {
 		t.doubted = t.doubted || t.writes && c.outcome.inDoubt() && mayRecord(req.Step, reply)
-		if reply.ShortOfTokens || reply.Refusal == wire.Refusal_TABLE_BUDGET {
+		if reply.ShortOfTokens || reply.Refusal == wire.Refusal_TABLE_BUDGET || reply.Refusal == wire.Refusal_HOT_KEY && req.FollowsHotKey() {
 			p.table.shortUntil = t.r.now + crowdLife
 		}
 		then(reply)

@@ -138,8 +138,9 @@ type FeedPart struct {
 	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Changes       []*FeedChange          `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
-	Credit        uint32                 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"` // units that have been paid already
-	Again         bool                   `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`   // its first change has been refused before
+	Credit        uint32                 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"`                          // units that have been paid already
+	Again         bool                   `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`                            // its first change has been refused before
+	OfHotKeys     bool                   `protobuf:"varint,6,opt,name=of_hot_keys,json=ofHotKeys,proto3" json:"of_hot_keys,omitempty"` // all the changes that wait for its key are of items whose own keys are hot, so it ranks as those do
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +206,13 @@ func (x *FeedPart) GetCredit() uint32 {
 func (x *FeedPart) GetAgain() bool {
 	if x != nil {
 		return x.Again
+	}
+	return false
+}
+
+func (x *FeedPart) GetOfHotKeys() bool {
+	if x != nil {
+		return x.OfHotKeys
 	}
 	return false
 }
@@ -517,13 +525,14 @@ const file_feed_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x05parts\x18\a \x03(\v2\x15.heatsink.v1.FeedPartR\x05parts\x12\x10\n" +
 	"\x03via\x18F \x01(\tR\x03via\x12!\n" +
-	"\fannounced_ms\x18i \x01(\x03R\vannouncedMs\"\x91\x01\n" +
+	"\fannounced_ms\x18i \x01(\x03R\vannouncedMs\"\xb1\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
 	"\achanges\x18\x03 \x03(\v2\x17.heatsink.v1.FeedChangeR\achanges\x12\x16\n" +
 	"\x06credit\x18\x04 \x01(\rR\x06credit\x12\x14\n" +
-	"\x05again\x18\x05 \x01(\bR\x05again\"^\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\x12\x1e\n" +
+	"\vof_hot_keys\x18\x06 \x01(\bR\tofHotKeys\"^\n" +
 	"\n" +
 	"FeedChange\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x12\x14\n" +

@@ -59,6 +59,7 @@ func (m *FeedPart) CloneVT() *FeedPart {
 	r.Hash = m.Hash
 	r.Credit = m.Credit
 	r.Again = m.Again
+	r.OfHotKeys = m.OfHotKeys
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -282,6 +283,9 @@ func (this *FeedPart) EqualVT(that *FeedPart) bool {
 		return false
 	}
 	if this.Again != that.Again {
+		return false
+	}
+	if this.OfHotKeys != that.OfHotKeys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -564,6 +568,16 @@ func (m *FeedPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OfHotKeys {
+		i--
+		if m.OfHotKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Again {
 		i--
@@ -935,6 +949,9 @@ func (m *FeedPart) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Credit))
 	}
 	if m.Again {
+		n += 2
+	}
+	if m.OfHotKeys {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1408,6 +1425,26 @@ func (m *FeedPart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Again = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfHotKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfHotKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

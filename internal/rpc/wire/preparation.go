@@ -63,6 +63,9 @@ func (p *Preparation) Digest() uint64 {
 // Only the first kind is also refused sooner than kept waiting for a leader, since an announced key may be idle.
 func (r *Request) PaysFirst() bool { return r.Heat > 0 || r.Announced }
 
+// FollowsHotKey reports whether the request is a step for an ordinary key, in a hot key's transaction.
+func (r *Request) FollowsHotKey() bool { return r.Step.GetOfHotKey() && !r.PaysFirst() }
+
 // SumUp leaves out the keys themselves.
 func (p *Preparation) SumUp(table string, spread *Spread) *Announcement {
 	keys := uint32(len(p.Hashes)) + spread.GetIndexKeys()

@@ -302,6 +302,8 @@ type Step struct {
 	Insists     bool                   `protobuf:"varint,7,opt,name=insists,proto3" json:"insists,omitempty"`                             // it is not to be answered as CROWDED
 	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
 	Follows bool `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
+	// One of its transaction's keys is hot or announced. Items whose own keys aren't are that key's cost: they follow it, and are refused as it is.
+	OfHotKey bool `protobuf:"varint,1220,opt,name=of_hot_key,json=ofHotKey,proto3" json:"of_hot_key,omitempty"`
 	// Its table is short of tokens, and has admitted another item of its transaction. To refuse this one would waste that.
 	Begun        bool   `protobuf:"varint,500,opt,name=begun,proto3" json:"begun,omitempty"`
 	TablePrice   uint32 `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"`        // the least that the transaction has yet to pay this table, if it has several items there
@@ -414,6 +416,13 @@ func (x *Step) GetInsists() bool {
 func (x *Step) GetFollows() bool {
 	if x != nil {
 		return x.Follows
+	}
+	return false
+}
+
+func (x *Step) GetOfHotKey() bool {
+	if x != nil {
+		return x.OfHotKey
 	}
 	return false
 }
@@ -1154,7 +1163,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\xdf\b\n" +
+	"\bTOO_LATE\x10\x03\"\xfe\b\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -1165,7 +1174,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\vpatience_ms\x18\x06 \x01(\rR\n" +
 	"patienceMs\x12\x18\n" +
 	"\ainsists\x18\a \x01(\bR\ainsists\x12\x18\n" +
-	"\afollows\x18\f \x01(\bR\afollows\x12\x15\n" +
+	"\afollows\x18\f \x01(\bR\afollows\x12\x1d\n" +
+	"\n" +
+	"of_hot_key\x18\xc4\t \x01(\bR\bofHotKey\x12\x15\n" +
 	"\x05begun\x18\xf4\x03 \x01(\bR\x05begun\x12\x1f\n" +
 	"\vtable_price\x18\r \x01(\rR\n" +
 	"tablePrice\x12 \n" +

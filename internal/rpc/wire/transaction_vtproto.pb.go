@@ -115,6 +115,7 @@ func (m *Step) CloneVT() *Step {
 	r.PatienceMs = m.PatienceMs
 	r.Insists = m.Insists
 	r.Follows = m.Follows
+	r.OfHotKey = m.OfHotKey
 	r.Begun = m.Begun
 	r.TablePrice = m.TablePrice
 	r.Reservation = m.Reservation
@@ -541,6 +542,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if !this.Cuts.EqualVT(that.Cuts) {
+		return false
+	}
+	if this.OfHotKey != that.OfHotKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1006,6 +1010,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OfHotKey {
+		i--
+		if m.OfHotKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4c
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Cuts != nil {
 		size, err := m.Cuts.MarshalToSizedBufferVT(dAtA[:i])
@@ -1823,6 +1839,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.Cuts != nil {
 		l = m.Cuts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OfHotKey {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3030,6 +3049,26 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfHotKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfHotKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5107,6 +5146,26 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfHotKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfHotKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

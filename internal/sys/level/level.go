@@ -66,6 +66,7 @@ const (
 	Holdings     Level = 6 // a history knows which rows in other partitions its trims have outlived
 
 	// Admission.
+	HotKeysCosts Level = 6 // a hot key's index entries, and its transactions' other items, rank as it does
 
 	// Clocks.
 
@@ -162,6 +163,7 @@ var introduced = map[Level][]string{
 		"HistoryState.former", "HistoryState.outlived_us", "HistoryResult.outlived",
 
 		// Admission.
+		"FeedPart.of_hot_keys", "Step.of_hot_key",
 
 		// Clocks.
 

@@ -1,0 +1,75 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// announceCups names the keys that begin with "cup", for an hour.
+func announceCups(w *world, t *table) {
+	t.event = wire.NewPreparation([][]byte{[]byte("cup")}, nil, 0, w.wallMs()+time.Hour.Milliseconds())
+	_, err := w.control.UpdateTable(w.control.now(), &wire.TableUpdate{Name: t.name, PreparedTable: t.id, Preparation: t.event})
+	must(err)
+	w.runFor(2 * second)
+}
+
+// F1001. No key of the index is used twice, so only the table can tell whose entry is whose.
+func TestAHotKeyThatFeedsManyIndexKeysGetsNoOtherWriterRefused(t *testing.T) {
+	const seconds = 20
+	got := playLeague(t, 2000, 200, seconds*second, func(l *league) {
+		w, cups := l.w, &writers{}
+		announceCups(w, l.table)
+		l.play("cold", 140, 1_000_000, 1_000_000)
+		l.writers["entrant"] = cups
+		w.every(w.around(2*ms), func() bool {
+			cups.sent++
+			name := fmt.Sprint("cup", cups.sent)
+			l.send(name, &wire.Write{Item: l.player(name, fmt.Sprint("entrant-", cups.sent), 1)}, func(r *wire.Reply) {
+				if r.Status == wire.Reply_DONE {
+					cups.served++
+				}
+			})
+			return !w.clients.stopped
+		})
+	})
+	if cups := got["entrant"]; cups.served < 50*seconds {
+		t.Errorf("want the rest of the index's budget used: %v", cups)
+	}
+	wantServed(t, got["cold"], 0.99, 500*ms)
+}
+
+// F1002. Each result is a transaction on one of 30 announced keys, and on 20 new ones. Bystanders ask for half of the budget.
+func TestAnAnnouncedKeysTransactionsGetNoBystanderRefused(t *testing.T) {
+	for _, table := range []string{"players", "pools"} {
+		t.Run("announced in "+table, func(t *testing.T) {
+			playMarketIn(t, *first, Cluster{Nodes: 3, Routers: 2, Ceiling: 500}, 1000, func(m market) {
+				const seconds = 8
+				w := m.w
+				announceCups(w, w.control.named(table))
+				results := m.over(seconds*second, 600*seconds, func(b *tab, r *router, i int) {
+					holdings := []holding{{table, fmt.Sprint("cup", i%30)}}
+					for n := range 20 {
+						holdings = append(holdings, player("entrant", 20*i+n))
+					}
+					m.pay(b, r, holdings...)
+				})
+				once := m.over(seconds*second, 400*seconds, func(b *tab, r *router, i int) { m.pay(b, r, player("p", i)) })
+				twice := m.over(seconds*second, 50*seconds, func(b *tab, r *router, i int) {
+					m.pay(b, r, player("guest", i))
+					w.after(300*ms, func() { m.pay(b, r, player("guest", i)) })
+				})
+				w.runFor(seconds*second + requestTimeout)
+				m.wantAllDone("first visits", once, 400*seconds)
+				m.wantAllDone("two visits", twice, 100*seconds)
+				if t.Log(results); results.outcomes["DONE"] < 500*seconds/42*2/3 || results.quantile(0.75) > 100*ms || twice.quantile(0.99) > 100*ms {
+					t.Error("want most of the spare budget used, and neither results nor bystanders kept waiting")
+				}
+			})
+		})
+	}
+}
