@@ -159,7 +159,7 @@ func (k *Key) countItem(o Offer) {
 		k.items = &items{hotShare: 1.0 / fewItems, room: fewItems}
 	}
 	if k.items != nil {
-		k.items.count(id, o.Kind, 1+o.Shed, float64(o.Units))
+		k.items.count(id, o.Kind, (1+o.Shed)*float64(max(1, o.Readers)), float64(o.Units))
 	}
 }
 

@@ -7,7 +7,7 @@
 // it costs and how long it waits, but have no part in what it may see.
 //
 // A group's read is an ordinary request that names its number of readers. Admission charges the
-// budget for each and the ceiling once, and may grant only the first so many.
+// budget for each and the ceiling once, and may grant only the first so many. The leader then reads again for the rest.
 // A [Pace] spaces the reads so that they fit under the ceiling. journal/shared-reads.md has the reasons.
 //
 // The package does no I/O, and nothing in it is safe for concurrent use.

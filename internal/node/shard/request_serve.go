@@ -304,6 +304,9 @@ func (s *server) decided(c *call, d admission.Decision) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	case admission.Waiting:
 		c.awaitedTokens = true
+		if shared, ok := c.client.(*sharedRead); ok && !c.ticket.Hot {
+			shared.letPass(shared.gap(s.tables.holder(c.req.Table, c.req.Hash), 0))
+		}
 		c.watch.enter(s.now, phaseTokens)
 		s.bulk.count(c, 0) // its wait for tokens must not hold up the large writes of others
 	}

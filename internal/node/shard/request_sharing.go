@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/admission"
-	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/rpc/wire"
@@ -72,8 +71,8 @@ func (h *sharing) offered(g *group, req *wire.Request, units float64) {
 func (h *sharing) begin() {
 	for members, req := h.groups.Begin(h.s.now); req != nil; members, req = h.groups.Begin(h.s.now) {
 		read := &sharedRead{sharing: h, members: members}
-		read.call = h.s.newCall(read, req)
-		h.s.route(read.call)
+		read.readers = req.Readers
+		read.start(req)
 	}
 }
 
@@ -85,12 +84,22 @@ func (h *sharing) next() time.Duration {
 	return 0
 }
 
-// A sharedRead is the Client of the call that is made for a group.
+// A sharedRead is the Client of the call that is made for a group. Admission may grant that only the first of its readers.
+// Another call is then made for the rest, until all have been paid for or one is refused.
 type sharedRead struct {
 	*sharing
 	members *share.Group[*call]
 	call    *call
 	passed  bool // the item's next read may begin
+
+	readers, paid uint32
+	answered      int         // members
+	latest        *wire.Reply // that was DONE
+}
+
+func (r *sharedRead) start(req *wire.Request) {
+	r.call = r.s.newCall(r, req)
+	r.s.route(r.call)
 }
 
 // gap returns how long after this read began the item's next one may.
@@ -98,8 +107,8 @@ func (r *sharedRead) gap(g *group, units uint32) time.Duration {
 	return g.lead.pace.Gap(float64(max(1, units, r.call.ticket.Units)), g.replica.State().Settings.Ceiling)
 }
 
-// letPass comes when the read ends, or as soon as it has to wait for a lock. Later readers then pay as they come, and wait for the lock too.
-// Behind this read they would gather into one group, of more than admission ever grants.
+// letPass comes when the read ends, or as soon as it has to wait for a lock, or as no hot key's does for tokens.
+// Later readers then come before admission at once, which ranks them, and they wait or are refused on their own account.
 func (r *sharedRead) letPass(gap time.Duration) {
 	if !r.passed {
 		r.passed = true
@@ -121,17 +130,41 @@ func (r *sharedRead) Reply(reply *wire.Reply, flow queue.Flow) {
 	}
 	r.letPass(gap)
 
-	body := reply.Body
-	reply.Body = nil // so that the members' replies share it
-	for c, granted := range r.members.Grants(reply) {
-		own := reply.CloneVT()
-		if granted > 0 {
-			own.Body, own.Readers = body, granted
-		} else if reply.Status == wire.Reply_DONE {
-			own = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds())}
+	if reply.Status == wire.Reply_DONE {
+		r.paid, r.latest = r.paid+max(1, reply.Readers), reply
+	}
+	goesOn := reply.Status == wire.Reply_DONE && r.paid < r.readers
+	r.answer(reply, flow, gap, goesOn)
+	if goesOn {
+		rest := r.call.req.CloneVT()
+		rest.Readers, rest.Noticed, rest.Shed = r.readers-r.paid, true, 0
+		rest.TimeoutMs = min(rest.TimeoutMs, uint32(max(1, (r.call.deadline-r.s.now).Milliseconds())))
+		r.start(rest)
+	}
+}
+
+// answer tells the members whose readers have all been paid for, and the others too unless another call follows.
+func (r *sharedRead) answer(reply *wire.Reply, flow queue.Flow, gap time.Duration, goesOn bool) {
+	i, together := 0, &wire.Reply{Status: r.latest.GetStatus(), Readers: r.paid}
+	for c, granted := range r.members.Grants(together) {
+		if i++; i <= r.answered {
+			continue
+		}
+		var own *wire.Reply
+		switch {
+		case granted < share.Readers(c.req) && goesOn:
+			return
+		case granted > 0:
+			body := r.latest.Body
+			r.latest.Body = nil // so that the members' replies share it
+			own = r.latest.CloneVT()
+			r.latest.Body, own.Body, own.Readers = body, body, granted
+		default:
+			own = reply.CloneVT()
 		}
 		own.Id, own.Timing, own.GatherNs = c.req.Id, c.watch.stop(r.s.now), int64(gap/sendsPerRead)
 		own.OwnNs = int64(r.s.ownUntil(r.call) - c.arrived)
+		r.answered++
 		r.s.stats.InFlight--
 		c.client.Reply(own, flow)
 	}

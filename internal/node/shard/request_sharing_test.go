@@ -287,3 +287,40 @@ func TestSharedQueriesThatDoNotFitLeaveTheKeysWritesTheirShare(t *testing.T) {
 		t.Errorf("%d of %d writes were served", writes.served(), len(writes))
 	}
 }
+
+// F1007. One read is granted 25 of these readers, and the budget has saved up for all.
+func TestReadersThatOneReadCannotCoverGetTheNext(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 500)
+	var burst flow
+	for range 2 {
+		group := get(1)
+		group.Readers = 40
+		burst = append(burst, st.send("a", group))
+	}
+	if st.run(50 * time.Millisecond); burst.served() != 80 {
+		t.Errorf("%d of 80 readers were served", burst.served())
+	}
+	if n := st.actors["a"].shard.Stats().InFlight; n != 0 {
+		t.Errorf("%d requests are still in flight", n)
+	}
+}
+
+// F1008. Ordinary keys keep the budget empty. The first readers have a key that isn't yet hot, and so wait for it.
+func TestNoReaderWaitsBehindASharedReadThatWaitsForTokens(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 100)
+	for i := range uint64(250) {
+		st.send("a", get(100+i))
+	}
+	var reads flow
+	for range 20 {
+		group := get(1)
+		group.Readers = 2
+		reads = append(reads, st.send("a", group))
+		st.run(40 * time.Millisecond)
+	}
+	if reads[len(reads)-1].reply == nil {
+		t.Error("the key is hot by now, and its latest readers have had no answer in 40 ms")
+	}
+}
