@@ -43,6 +43,9 @@
 // Within a hot key, the busiest items are refused first. The others count as mild, unless they together ask for most of the key's
 // share. All of a key's queries count as one item.
 //
+// What a hot key causes is its cost. Its transactions' other items have the lowest hot watermark, and count as no visit and no
+// demand. Its changes to a global index rank as an announced key's do there (package node/feed).
+//
 // # Watermarks (package budget)
 //
 // A limit is a token bucket, whose level runs from 0 (empty) to 1 (full). A request may take tokens only while the level is above
@@ -65,8 +68,8 @@
 //
 // A client's pool of connections is taken to be full when 16 requests in a row, over at least 50 ms, each follow the last
 // response on their connection within 3 ms. That client's suspects then keep 60% of their places in the queue, and the hottest
-// are refused (seats.go). A key's first visit keeps its place. This covers the four calls for single items. Clients that share an
-// address are judged together.
+// are refused (seats.go). A key's first read and its first write keep their places. This covers the four calls for single items.
+// Clients that share an address are judged together.
 //
 // # Overload (packages rpc/liveness and router/routing)
 //
