@@ -23,9 +23,10 @@ const (
 
 	// A queue of no more than Stragglers requests is no sign of an overload.
 	Stragglers = 8
-	// A longer one is stuck once it has kept its length for a token's Life, and its requests have waited for stuckWait in all meanwhile.
-	// Any sooner, and it could be a burst of 2 s of the limit that is passing through full pools.
-	stuckWait = 64 * time.Second
+	// A longer one is stuck once it has kept its length for outrun, and its requests have waited for stuckWait in all meanwhile.
+	// But so does that of a burst which is passing through full pools. So until more than passingBurst of the limit has been asked, it takes a token's Life.
+	passingBurst = 2 * time.Second
+	stuckWait    = 64 * time.Second
 )
 
 func bandOf(rank float64) int { return min(bands-1, int(math.Ceil(rank/heat.HotWatermark*(bands-1)))) }
@@ -111,10 +112,14 @@ func (d *demand) watch(now time.Duration, waiting int, limit float64) {
 	if chance := 1 + math.Sqrt(float64(waiting))/2; min(waiting, d.queue) <= Stragglers || math.Abs(float64(waiting-d.queue)) > chance {
 		d.queue, d.queueSince = waiting, now
 	}
-	if flat := now - d.queueSince; flat < Life || flat*time.Duration(waiting) < stuckWait {
+	flat := now - d.queueSince
+	if flat < outrun || flat*time.Duration(waiting) < stuckWait {
 		return
 	}
 	d.fade(now)
+	if flat < Life && d.upTo[bands-1].rate*demandMemory.Seconds() < limit*passingBurst.Seconds() {
+		return
+	}
 	scale := maxDemand * limit / max(epsilon, d.upTo[bands-1].rate)
 	for i, b := range d.upTo {
 		d.upTo[i] = band{rate: b.rate * scale, within: now - demandMemory, since: b.rate * scale * demandMemory.Seconds()}
