@@ -22,7 +22,6 @@ type knownFailure struct {
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
 	5000900016: {"F9", NotKeptWaiting},
-	9000000047: {"H14", MajorityHasTokens},
 }
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
