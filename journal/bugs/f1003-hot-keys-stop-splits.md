@@ -6,7 +6,7 @@
 
 **Cause.** A budget counted as spent whenever it had refused anything in the last second, a hot key's request too. That did little harm while every table had partitions for its whole budget.
 
-**Fix.** A budget is spent only if it has refused a key that isn't hot. Until then a partition's demand is what its other keys ask for, and what its hot keys are served. The separate veto on splits is gone: a partition that is served at its ceiling splits, whatever the budget refuses.
+**Fix.** If the budget stands in a split's way, the leader plans again as if there were no hot keys: without their demand, and without their refusals. [The three rules](../three-rules-for-bystanders.md) has a simpler design that lost.
 
 On real processes, none of about 15,000 players was then refused, with shared reads or with an announcement.
 

@@ -86,6 +86,13 @@ type Demand struct {
 	Scans []Key // where their pages begin; the rest of Total is taken to be spread evenly
 	// Growth is that of the busy keys, from a Watch. Less than 1 counts as none.
 	Growth float64
+	// BudgetSpent says that the table's budget has nothing left for more.
+	BudgetSpent bool
+}
+
+// HeldByBudget reports whether the budget keeps more partitions from serving more.
+func (d Demand) HeldByBudget(s *wire.Settings) bool {
+	return d.BudgetSpent || d.Total < nearCeiling*float64(s.Ceiling)
 }
 
 // A Key is the demand for one hash.
@@ -102,7 +109,7 @@ func ForHeat(d *wire.Descriptor, s *wire.Settings, demand Demand) Plan {
 		return Plan{Reason: "not split: it holds a single key, which can be served at the ceiling and no faster"}
 	case s.ReshapeOff:
 		return Plan{Reason: "not split: the table's tag heatsink:reshape is off"}
-	case demand.Total < nearCeiling*ceiling:
+	case demand.HeldByBudget(s):
 		return Plan{Reason: "not split: the table's budget is the limit, so more partitions would serve no more"}
 	case d.SplitCredit == 0:
 		return Plan{Reason: "not split: it has used its share of the table's limit on splits for heat", WantsCredit: true}

@@ -87,7 +87,7 @@ func TestReasonsNotToSplit(t *testing.T) {
 	for reason, plan := range map[string]Plan{
 		"single key":  ForHeat(descriptor(keyspace.Range{First: 7, Last: 7}, 10), settings, hot),
 		"reshape":     ForHeat(descriptor(keyspace.All, 10), &wire.Settings{Ceiling: 500, ReshapeOff: true}, hot),
-		"budget":      ForHeat(descriptor(keyspace.All, 10), settings, Demand{Total: 400}),
+		"budget":      ForHeat(descriptor(keyspace.All, 10), settings, Demand{Total: 500, BudgetSpent: true}),
 		"table's lim": ForHeat(descriptor(keyspace.All, 0), settings, hot),
 	} {
 		if len(plan.Pieces) > 0 || !strings.Contains(plan.Reason, reason) || plan.WantsCredit != (reason == "table's lim") {
