@@ -46,18 +46,18 @@ type account struct {
 type wasteSort uint8
 
 const (
-	smallItems wasteSort = iota // many in one call
-	largeItems
-	refusedBefore // for a key that its leader has lately refused, whatever their size
-	hugeCalls     // for one item, and over hugeBytes. Only these are ever refused as overweight
+	ofSmallItems wasteSort = iota // many in one call
+	ofLargeItems
+	ofRefusedKeys // for a key that its leader has lately refused, whatever their size
+	ofHugeCalls   // for one item, and over hugeBytes. Only these are ever refused as overweight
 )
 
 // sortBySize takes a call's work, and the number of its items.
 func sortBySize(work, items int) wasteSort {
 	if work > items*(heat.ModestBytes+entryBytes) {
-		return largeItems
+		return ofLargeItems
 	}
-	return smallItems
+	return ofSmallItems
 }
 
 type debt struct {
@@ -86,7 +86,7 @@ func (w *waste) note(now time.Time, a account, sent *wire.Request, reply *wire.R
 	case reply.Refusal == wire.Refusal_TABLE_BUDGET && reply.Index == "": // an index's budget says nothing of the writes that don't feed it
 		w.charge(now, w.ofKey(now, a, sent.Hash), bytes, overBudget)
 		w.refused.add(now, a, sent.Hash)
-	case a.sort == hugeCalls && len(sent.Body) > hugeBytes: // most of it is the values of expressions, and only items cost units
+	case a.sort == ofHugeCalls && len(sent.Body) > hugeBytes: // most of it is the values of expressions, and only items cost units
 		w.charge(now, a, bytes, overweight)
 	case reply.Status == wire.Reply_DONE:
 		w.refused.remove(a, sent.Hash)
@@ -95,8 +95,8 @@ func (w *waste) note(now time.Time, a account, sent *wire.Request, reply *wire.R
 
 // ofKey returns the account of a request for this hash, given the one for its size.
 func (w *waste) ofKey(now time.Time, a account, hash uint64) account {
-	if a.sort != hugeCalls && w.refused.renew(now, a, hash) {
-		a.sort = refusedBefore
+	if a.sort != ofHugeCalls && w.refused.renew(now, a, hash) {
+		a.sort = ofRefusedKeys
 	}
 	return a
 }

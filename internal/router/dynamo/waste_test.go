@@ -50,7 +50,7 @@ func TestATableOverItsBudgetIsRefusedItsCostlyRequestsAtTheRouter(t *testing.T) 
 		}
 	})
 	for write, c := range map[bool][2]string{false: {"BatchGetItem", `{'RequestItems':{` + keys + `}}`}, true: {"PutItem", putWith(text(2 * quickBytes))}} {
-		for _, sort := range []wasteSort{map[bool]wasteSort{true: largeItems}[write], refusedBefore} {
+		for _, sort := range []wasteSort{map[bool]wasteSort{true: ofLargeItems}[write], ofRefusedKeys} {
 			d.call(c[0], c[1]).has("X-Heatsink-Refusal", "table-budget")
 			d.server.waste.mu.Lock()
 			if d.server.waste.debts[account{1, write, sort}] == nil {
@@ -107,7 +107,7 @@ func TestABatchFarOverItsBudgetIsThrottledOnlyIfNoAttemptWasStored(t *testing.T)
 	batch := `{'RequestItems':{'players':[{'PutRequest':{'Item':{'pk':{'S':'ann'},'pad':` + text(2*quickBytes) + `}}}]}}`
 	d.call("BatchWriteItem", batch, sdkIDHeader, "stored", sdkCountHeader, "attempt=1").is(`{'UnprocessedItems':{}}`)
 	d.server.waste.mu.Lock()
-	d.server.waste.debts = map[account]*debt{{1, true, largeItems}: {repaid: time.Now().Add(time.Hour), refusal: overBudget}}
+	d.server.waste.debts = map[account]*debt{{1, true, ofLargeItems}: {repaid: time.Now().Add(time.Hour), refusal: overBudget}}
 	d.server.waste.mu.Unlock()
 	d.interceptWith(func(r *wire.Request) *wire.Reply {
 		if string(r.RequestId) != "stored" && r.Kind != wire.Request_INQUIRY {
