@@ -24,9 +24,14 @@ func play(t *testing.T, path string, args ...string) {
 // playBesideRelease04 runs a script that needs HEATSINK_OLD.
 func playBesideRelease04(t *testing.T, path string) {
 	t.Helper()
-	const release04 = "539f7ade"
-	cmd := script(t, "./run", path)
-	cmd.Env = append(cmd.Env, "HEATSINK_OLD="+clustertest.Release(t, release04))
+	playBeside(t, "539f7ade", path)
+}
+
+// playBeside takes a release's commit.
+func playBeside(t *testing.T, release, path string, args ...string) {
+	t.Helper()
+	cmd := script(t, "./run", append([]string{path}, args...)...)
+	cmd.Env = append(cmd.Env, "HEATSINK_OLD="+clustertest.Release(t, release))
 	verdict.Require(t, cmd)
 }
 

@@ -15,6 +15,17 @@ func TestNoLongerClocksThatWereAheadHideWrites(t *testing.T) {
 	replay(t, "recovery/clocks_leap_before_a_power_cut.py")
 }
 
+func TestEveryMachineLosesItsUptime(t *testing.T) {
+	replay(t, "recovery/every_machine_loses_its_uptime.py")
+}
+
+func TestALeadOfRelease05OutlastsAnUpgradeInEitherOrder(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	const release05 = "be649a7d"
+	playBeside(t, release05, "recovery/a_lead_outlasts_an_upgrade.py", "cnr")
+	playBeside(t, release05, "recovery/a_lead_outlasts_an_upgrade.py", "nrc")
+}
+
 // These have found no wrong restore, and e2e/backup checks restores through faults on every run.
 func TestRestoresToATimeHoldForAnOutsideChecker(t *testing.T) {
 	knownbug.OnlyWhenExploring(t)

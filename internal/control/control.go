@@ -113,7 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer func() { _ = elected.Close() }() // likewise
 
-	s := &service{cfg: cfg, secrets: keys, member: member, peers: elected, backups: store, places: places, level: client.KeepLevel(keys.Folder(cfg.Dir))}
+	s := &service{cfg: cfg, time: newTimekeeper(), secrets: keys, member: member, peers: elected, backups: store, places: places, level: client.KeepLevel(keys.Folder(cfg.Dir))}
 	relay.service = s
 	s.usage = newUsageFolder(s)
 	wire.RegisterUsageFilesServer(server, s.usage)

@@ -64,7 +64,7 @@ type service struct {
 	usage   *usage.Folder
 	leader  atomic.Pointer[leader]
 	opening atomic.Pointer[chan struct{}] // closed once the latest term is being served, or has failed to begin
-	time    timekeeper
+	time    *timekeeper
 }
 
 func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
@@ -93,7 +93,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
 	l.backups.Transfers.Use(s.places, s.time.date)
 	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date, s.cfg.Control...)
-	l.shipper = backups.NewShipper(l.backups, s.cfg.ShipEvery, s.time.date, s.time.nodeClocks)
+	l.shipper = backups.NewShipper(l.backups, s.cfg.ShipEvery, s.time.date, s.time.clusterClock)
 	var managing sync.WaitGroup
 	err = l.run(term.Commit, func() {
 		managing.Go(func() { l.backups.Run(ctx) })
@@ -122,7 +122,8 @@ func (s *service) openController(ctx context.Context, term *catalog.Term) (*cont
 	cryptorand.Read(seed[:])
 	return controller.Open(controller.Config{
 		Policy: s.cfg.Policy, Founding: term.FoundingNumber(), Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date,
-		Level: s.level.Gate, OwnerPlans: true, SideBySide: sideBySide, EscrowKey: *s.secrets.EscrowKey(),
+		ClockSetting: func() uint64 { return s.time.clusterClock().Record.Number() },
+		Level:        s.level.Gate, OwnerPlans: true, SideBySide: sideBySide, EscrowKey: *s.secrets.EscrowKey(),
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
 			Comment: "made by heatsink init", CreatedMs: s.time.date(),

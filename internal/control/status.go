@@ -35,6 +35,7 @@ func (s *service) describeCluster(l *leader) (_ *wire.ClusterStatus, rest time.D
 		cluster := census.Status(now)
 		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, append(l.sets.HeldUp(), l.shipper.HeldUp()...)
 		cluster.ExpiryLateSeconds = uint64(s.time.lateness() / time.Second)
+		cluster.ClockDisputedMs = s.time.clusterClock().Disputed.Milliseconds()
 		took += time.Since(began)
 		return cluster, nil
 	})

@@ -155,11 +155,11 @@ func (n *node) report(control wire.ControlClient, full bool, directories map[uin
 	defer cancel()
 	asked := clock.Now()
 	report.WallMs, report.SteadyMs, report.RememberedMs = asked.Wall.UnixMilli(), n.steady.Vote(asked), n.remembered.Ms(asked)
-	report.BeforeRebootMs = n.remembered.BeforeRebootMs()
+	report.BeforeRebootMs, report.Clock = n.remembered.BeforeRebootMs(), n.remembered.cluster.Vote(asked)
 	ack, err := control.Report(ctx, report)
 	now := clock.Now()
 	n.date.Hear(asked, now, ack.GetClusterMs(), ack.GetAgreedMs())
-	n.remembered.hear(now, n.date.Read(now), ack)
+	n.remembered.hear(asked, now, n.date.Read(now), ack)
 	n.steady.Hear(now, ack.GetRoutersReachedMs())
 	return ack, err
 }

@@ -37,6 +37,7 @@ type backend struct {
 	control   wire.ControlClient
 	gate      *level.Gate
 	preloaded atomic.Bool
+	dates     atomic.Pointer[wire.ClockRecord]
 	applied   atomic.Uint64 // the cursor of the last changes
 }
 
@@ -54,6 +55,9 @@ func (b *backend) Control() wire.ControlClient { return levelledControl{b.contro
 
 // Clock implements dynamo.Backend.
 func (b *backend) Clock() *clock.Clock { return &b.date }
+
+// Dates implements dynamo.Backend.
+func (b *backend) Dates() *wire.ClockRecord { return b.dates.Load() }
 
 // watch is all that an idle router does: one long poll, whatever the number of tables.
 func (b *backend) watch(ctx context.Context) {
@@ -85,6 +89,9 @@ func (b *backend) watch(ctx context.Context) {
 		}
 		cursor, nodesDigest, founding = changes.Cursor, changes.NodesDigest, changes.Founding
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs, changes.AgreedMs) // before the keys, which let requests in
+		if changes.Clock != nil {                                            // a control process that has just been elected has none yet
+			b.dates.Store(changes.Clock)
+		}
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		remembered.Hear(clock.Now(), changes.AgreedMs)
 		b.apply(changes)

@@ -62,9 +62,12 @@ func (a *Agent) writeLines(ctx context.Context, from *archive.Archive, req *wire
 	source, export := req.Source, req.Transfer
 	segments := append([]*wire.BackupSegment{source.Segment}, source.Fold.LaterSegments...)
 	foldTo := func(second int64) *fold.Fold {
-		return fold.New(shipped.In(from), fold.Host{Pay: a.payForChanges, Forget: func(*wire.Dedup, []byte) {}}, segments, source.Fold.Sections, second)
+		return fold.New(shipped.In(from), fold.Host{Pay: a.payForChanges, Forget: func(*wire.Dedup, []byte) {}}, segments, source.Fold.Sections, second+export.LeadS)
 	}
-	later, earlier := foldTo(export.AtS).Since(export.FromS), foldTo(export.FromS)
+	later, earlier := foldTo(export.AtS), foldTo(export.FromS)
+	if export.FromS != 0 {
+		later = later.Since(export.FromS + export.LeadS)
+	}
 	for i := 0; i < len(segments) && err == nil; i++ {
 		hashes, count := keyspace.Range{First: segments[i].First, Last: segments[i].Last}, int64(0)
 		base := counting(read(ctx, from, source.Backup, segments[i].Files, hashes), hashes, &count)
@@ -112,7 +115,7 @@ func (w *fileWriter) addDifference(schema item.Schema, d fold.Difference) error 
 	if !w.export.OldImages {
 		d.Old = nil
 	}
-	metadata, _ := item.ParseItem(fmt.Appendf(nil, `{"WriteTimestampMicros":{"N":"%d"}}`, d.CommitUs)) // which is valid
+	metadata, _ := item.ParseItem(fmt.Appendf(nil, `{"WriteTimestampMicros":{"N":"%d"}}`, int64(d.CommitUs)-1e6*w.export.LeadS)) // which is valid
 	return w.add("Record", itemfile.Field{Name: "Metadata", Item: metadata}, itemfile.Field{Name: "Keys", Item: schema.Attributes(d.Key)},
 		itemfile.Field{Name: "OldImage", Item: d.Old}, itemfile.Field{Name: "NewImage", Item: d.New})
 }

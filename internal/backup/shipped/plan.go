@@ -12,17 +12,20 @@ import (
 )
 
 // A Window is the seconds since 1970 to which a table can be restored. It includes both ends.
-type Window struct{ From, To int64 }
+type Window struct {
+	From, To int64
+	LeadS    int64 // how far its timestamps are ahead of those
+}
 
 // Contains reports whether the window has that second.
 func (w Window) Contains(second int64) bool { return w.From <= second && second <= w.To }
 
-// windowOf is empty if From is after To.
+// windowOf is in seconds of timestamps. It is empty if From is after To.
 func windowOf(w *wire.RecoveryWindow) Window {
 	if w.Bases == 0 {
 		return Window{From: 1}
 	}
-	return Window{SecondOf(w.FromUs), int64(w.ToUs / 1e6)}
+	return Window{From: SecondOf(w.FromUs), To: int64(w.ToUs / 1e6)}
 }
 
 // Windows returns those of a table, oldest first. They may reach back further than its recovery period, until that part is pruned.
@@ -34,14 +37,37 @@ func Windows(t *wire.ShippedTable) (windows []Window) {
 	return windows
 }
 
-// piecesOf returns what is left of a window between the seconds that it refuses.
+// piecesOf returns what is left of a window between the seconds that it refuses. Its lead changes only within those.
 func piecesOf(stored *wire.RecoveryWindow) (windows []Window) {
 	left := windowOf(stored)
 	for _, m := range refused(stored) {
-		windows = append(windows, Window{left.From, min(left.To, int64(m.FromUs/1e6))})
+		windows = append(windows, Window{From: left.From, To: min(left.To, int64(m.FromUs/1e6))})
 		left.From = max(left.From, secondAfter(m))
 	}
-	return slices.DeleteFunc(append(windows, left), func(w Window) bool { return w.From > w.To })
+	windows = slices.DeleteFunc(append(windows, left), func(w Window) bool { return w.From > w.To })
+	for i, w := range windows {
+		leadS := wire.LeadAt(stored.Leads, 1e6*uint64(w.From))
+		windows[i] = Window{w.From - leadS, w.To - leadS, leadS}
+	}
+	return windows
+}
+
+// holding returns the latest window that can be restored to a second, or nil, and its lead then.
+func holding(t *wire.ShippedTable, second int64) (_ *wire.RecoveryWindow, leadS int64) {
+	for _, w := range slices.Backward(t.GetWindows()) {
+		for _, piece := range slices.Backward(piecesOf(w)) {
+			if piece.Contains(second) {
+				return w, piece.LeadS
+			}
+		}
+	}
+	return nil, 0
+}
+
+// LeadAt returns what to add to a restorable second, to get that of its timestamps. Sections, Applies and folds take the sum.
+func LeadAt(t *wire.ShippedTable, second int64) int64 {
+	_, leadS := holding(t, second)
+	return leadS
 }
 
 // ErrNotRestorable says that a time is in none of a table's windows.
@@ -66,28 +92,25 @@ func (s *Store) Plan(ctx context.Context, t *wire.ShippedTable, second int64) (*
 	if err != nil {
 		return nil, err
 	}
-	sections, err := s.Sections(ctx, stretch, second)
+	sections, err := s.Sections(ctx, stretch, second+LeadAt(t, second))
 	return &Plan{base, sections}, err
 }
 
 // Start returns the base for a restore to a second, and the links that have the changes since. It reads one link for each later base.
 func (s *Store) Start(ctx context.Context, t *wire.ShippedTable, second int64) (base *wire.Backup, _ *wire.ShippedStretch, _ error) {
-	for _, w := range slices.Backward(t.GetWindows()) {
-		if !slices.ContainsFunc(piecesOf(w), func(piece Window) bool { return piece.Contains(second) }) {
-			continue
+	w, leadS := holding(t, second)
+	second += leadS
+	last := w.GetLast() // the earliest link that is known to complete that second
+	for at, left := w.GetLastBase(), w.GetBases(); left > 0; left-- {
+		link, err := s.Link(ctx, at)
+		if err != nil {
+			return nil, nil, err
 		}
-		last := w.Last // the earliest link that is known to complete that second
-		for at, left := w.LastBase, w.Bases; left > 0; left-- {
-			link, err := s.Link(ctx, at)
-			if err != nil {
-				return nil, nil, err
-			}
-			if int64(link.ToUs/1e6) >= second {
-				last = at
-			}
-			if at = link.PreviousBase; SecondOf(link.Base.GetMark().GetFromUs()) <= second {
-				return link.Base.Backup, &wire.ShippedStretch{Last: last, After: link.Base.After}, nil
-			}
+		if int64(link.ToUs/1e6) >= second {
+			last = at
+		}
+		if at = link.PreviousBase; SecondOf(link.Base.GetMark().GetFromUs()) <= second {
+			return link.Base.Backup, &wire.ShippedStretch{Last: last, After: link.Base.After}, nil
 		}
 	}
 	return nil, nil, ErrNotRestorable

@@ -22,7 +22,6 @@ type Round struct {
 	last    uint64
 	entries map[uint64]*wire.ShippedTable
 	tables  map[uint64]*progress // those that it ships
-	clocks  Reading
 }
 
 // A Partition is what control knows of one.
@@ -62,7 +61,6 @@ func NewRound(last *wire.ShippingManifest, round, sinceMs uint64, dateMs int64) 
 		r.entries[t.Table.Id] = t
 	}
 	r.useShelf(LinkShelf)
-	r.clocks = Read(last, nil, false)
 	return r
 }
 
@@ -221,15 +219,6 @@ func (r *Round) Timestamps(id uint64) (latestUs, lockedUs uint64, known bool) {
 	return latestUs, lockedUs, true
 }
 
-// ReadClocks is for when the answers are in. It takes what Read takes.
-func (r *Round) ReadClocks(now *wire.NodeClocks, timed bool) {
-	r.clocks = Read(r.next, now, timed)
-	r.clocks.review(r.next)
-	for _, t := range r.entries {
-		t.ListedS = cmp.Or(t.ListedS, int64(now.GetEarliestUs()/1e6))
-	}
-}
-
 // Close writes the links and the manifest. The bases must have been sealed before the round began, and are by ID.
 func (r *Round) Close(ctx context.Context, s *Store, bases map[string]*Base, policy BasePolicy) (*wire.ShippingManifest, error) {
 	links := s.NewPacker(r.next.Line, LinkShelf, r.next.Round)
@@ -264,13 +253,14 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 	case p.broken:
 		closeWindow(r.next, p.ShippedTable)
 		return nil
-	case w == nil && !answered, r.clocks.mustWait(p.shipments):
+	case w == nil && !r.allHaveHeard(p):
 		return nil
 	case w == nil:
 		w = &wire.RecoveryWindow{Began: r.next.Round, Oldest: &wire.BaseMark{FirstRound: r.next.Round}}
 		p.Windows = append(p.Windows, w)
+		noteLead(w, 0, r.next.Setting.GetLeadS())
 	}
-	r.clocks.noteShipments(w, p.shipments, r.next.ElapsedMs)
+	r.noteShipments(w, p)
 	var cursors keyspace.Map[*wire.ShippingCursor]
 	for _, c := range p.Cursors {
 		cursors.Set(c.Range(), c)
@@ -290,7 +280,7 @@ func (r *Round) conclude(p *progress, base *Base) *wire.ShippedLink {
 		p.UnbasedBytes += uint64(section.Bytes + sectionOverhead)
 	}
 	if answered && !p.cutShort {
-		w.ElapsedMs, w.UntimedMs = r.next.ElapsedMs, r.next.Clocks.GetUntimedMs()
+		w.ElapsedMs, w.UntimedMs = r.next.ElapsedMs, 0
 		if w.ToUs = max(w.ToUs, p.PendingUs); !p.reshaped {
 			w.ToUs = max(w.ToUs, closedUs)
 		}

@@ -66,6 +66,9 @@ func faults(s inspect.Cluster) (faults []string) {
 	if s.UncomparedPartitions > 0 {
 		faults = append(faults, fmt.Sprintf("%d partitions have yet to compare their replicas", s.UncomparedPartitions))
 	}
+	if s.ClockDisputedMs != 0 {
+		faults = append(faults, "most nodes' clocks differ from the one that dates writes")
+	}
 	if n := len(s.BackupsHeldUp); n > 0 {
 		faults = append(faults, fmt.Sprintf("%d backups or restores are held up", n))
 	}
@@ -109,6 +112,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	}
 	if !s.CanCreateTables {
 		p.line("Tables can't be created just now: too few nodes are up and have room.")
+	}
+	if s.ClockDisputedMs != 0 {
+		p.line("Clock:       writes are dated %+.1f s from most nodes' clocks; correct those, or if they are right, run \"heatsink trust-clocks\"", float64(s.ClockDisputedMs)/1000)
 	}
 	if s.ExpiryLateSeconds > 0 {
 		p.line("Expiry:      %d s late, since the clocks may be ahead; if they are right, run \"heatsink trust-clocks\"", s.ExpiryLateSeconds)

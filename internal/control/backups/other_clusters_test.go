@@ -17,7 +17,7 @@ import (
 
 // refounded is started from a copy of the catalog, and ships to the same store under a line of its own.
 func (c shippingCluster) refounded() shippingCluster {
-	twin := shippingCluster{cluster: newCluster(c.T), bucket: c.bucket, agent: &shippingAgent{store: c.agent.store}}
+	twin := shippingCluster{cluster: newCluster(c.T), bucket: c.bucket, agent: &shippingAgent{store: c.agent.store, clocks: newAgentClocks(1)}}
 	twin.store, twin.agents, twin.catalog, twin.calls = c.store, twin.agent, maps.Clone(c.catalog), c.calls+1000
 	for key, value := range twin.catalog {
 		if record := new(wire.ShippingRecord); key == "shipping" && record.UnmarshalVT(value) == nil {

@@ -93,8 +93,7 @@ func namesAfter(pasts []*past, after string) (names []string) {
 // own returns this cluster's past. It needs the store only for a few seconds after an election.
 func (ps *Pasts) own(ctx context.Context) (*past, error) {
 	if latest := ps.shipper.manifest.Load(); latest != nil {
-		manifest, err := ps.shipper.reviewed(latest)
-		return ps.cache.ofOwn(manifest), err
+		return ps.cache.ofOwn(shipped.Reviewed(latest.ShippingManifest, ps.shipper.clock().Record)), nil
 	}
 	var manifest *wire.ShippingManifest
 	var line uint64
@@ -106,8 +105,7 @@ func (ps *Pasts) own(ctx context.Context) (*past, error) {
 		manifest, err = shipped.In(ps.m.store.Archive).Latest(ctx, line)
 		err = storeFailure(err)
 	}
-	manifest, doubt := ps.shipper.reviewed(&latestManifest{manifest, time.Now(), false})
-	return pastOf(manifest, true), cmp.Or(err, doubt)
+	return pastOf(shipped.Reviewed(manifest, ps.shipper.clock().Record), true), err
 }
 
 // others returns the past of one line, or for zero those of all other clusters.
@@ -129,6 +127,7 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	if ps.m.store == nil {
 		return nil, status.Error(codes.Unimplemented, noStore)
 	}
+	checkTime := ps.shipper.awaitClock(ctx)
 	own, err := ps.own(ctx)
 	if err != nil {
 		return nil, err
@@ -144,6 +143,9 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 		return nil, status.Errorf(codes.Unavailable, `the table %s is being deleted, and its last changes have yet to be shipped. "heatsink status" says what holds that up`, wanted.Table)
 	}
 	found, err := q.choose(func(line uint64) ([]*past, error) { return ps.others(ctx, q.own, line) })
+	if err == nil && found.past.own && !wanted.Latest {
+		err = checkTime(found.second)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -160,6 +162,7 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	backup.Table, backup.CreatedMs, backup.HasRequestIds = table, found.second*1000, true
 	backup.Point = &wire.RestorePoint{
 		Table: table.Name, TableId: table.Id, Line: found.past.manifest.Line, AtS: found.second, LastLink: stretch.Last, AfterLink: stretch.After,
+		LeadS: shipped.LeadAt(found.table, found.second),
 	}
 	return backup, nil
 }

@@ -108,8 +108,8 @@ func foldOf(ctx context.Context, store *Store, point *wire.RestorePoint) (*wire.
 	if point == nil {
 		return nil, nil
 	}
-	sections, err := shipped.In(store.Archive).Sections(ctx, &wire.ShippedStretch{Last: point.LastLink, After: point.AfterLink}, point.AtS)
-	return &wire.Fold{AtS: point.AtS, Sections: sections}, err
+	sections, err := shipped.In(store.Archive).Sections(ctx, &wire.ShippedStretch{Last: point.LastLink, After: point.AfterLink}, point.AtS+point.LeadS)
+	return &wire.Fold{AtS: point.AtS + point.LeadS, Sections: sections}, err
 }
 
 // sectionsInStep keeps a call to a node at about 15 MB. One hash is in fewer: a week has 10,080 rounds.

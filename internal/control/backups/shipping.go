@@ -14,21 +14,18 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/backup/archive"
 	"heatsink/internal/backup/shipped"
 	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/clusterclock"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
 
 // passes is how often a round asks for the hashes that have no answer, so that a failover or a split doesn't cost a table its round.
 const passes = 3
-
-// clocksPatience outlasts two of a node's reports.
-const clocksPatience = 3 * time.Second
 
 // A Shipper has tables' histories shipped to the store in rounds, for one term of the elected control process. Package shipped
 // decides what a round asks and what it achieves. Bases (shipping_bases.go) and pruning (shipping_prune.go) go on beside the rounds.
@@ -37,7 +34,7 @@ type Shipper struct {
 	store    *shipped.Store
 	every    time.Duration
 	date     func() int64
-	clocks   func() *wire.NodeClocks
+	clock    func() clusterclock.Reading
 	wake     chan struct{}
 	bases    *baseMaker
 	edits    editQueue
@@ -62,29 +59,7 @@ type Shipper struct {
 // latestManifest is the last that this term has read or written, and when.
 type latestManifest struct {
 	*wire.ShippingManifest
-	at    time.Time
-	timed bool // this term has read its clocks
-}
-
-// readClocks returns the nodes', or nil. It takes a manifest's elapsed time, and when that was.
-func (s *Shipper) readClocks(elapsedMs uint64, at time.Time) *wire.NodeClocks {
-	clocks := s.clocks()
-	if clocks != nil {
-		clocks.ElapsedMs = elapsedMs + uint64(time.Since(at).Milliseconds())
-	}
-	return clocks
-}
-
-// reviewed is for those who choose a second to restore. Clocks may have been put back since the manifest was written.
-// Until the nodes have been heard, this process's own clock can raise that doubt, but not settle it.
-func (s *Shipper) reviewed(m *latestManifest) (*wire.ShippingManifest, error) {
-	clocks, us := s.readClocks(m.GetElapsedMs(), m.at), 1000*uint64(s.date())
-	own := &wire.NodeClocks{EarliestUs: us, LatestUs: us, ElapsedMs: m.GetElapsedMs() + uint64(time.Since(m.at).Milliseconds())}
-	reviewed := shipped.Read(m.ShippingManifest, cmp.Or(clocks, own), m.timed).Reviewed(m.ShippingManifest)
-	if clocks == nil && reviewed != m.ShippingManifest {
-		return nil, status.Error(codes.Unavailable, "clocks may have been put back, and control has yet to hear from most nodes")
-	}
-	return reviewed, nil
+	at time.Time
 }
 
 // Manifest returns the cluster's latest manifest, or nil if none is known yet. The caller must not change it.
@@ -95,9 +70,9 @@ func (s *Shipper) Manifest() *wire.ShippingManifest {
 	return nil
 }
 
-// NewShipper takes the time between rounds, a clock in Unix milliseconds, and what returns the nodes' clocks, or nil.
-func NewShipper(m *Manager, every time.Duration, date func() int64, clocks func() *wire.NodeClocks) *Shipper {
-	s := &Shipper{m: m, every: every, date: date, clocks: clocks, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}, probes: map[*probe]bool{}}
+// NewShipper takes the time between rounds, a clock in Unix milliseconds, and what reads the cluster's.
+func NewShipper(m *Manager, every time.Duration, date func() int64, clock func() clusterclock.Reading) *Shipper {
+	s := &Shipper{m: m, every: every, date: date, clock: clock, wake: make(chan struct{}, 1), soundAt: time.Now(), urgent: map[uint64]bool{}, probes: map[*probe]bool{}}
 	if m.Pasts.shipper = s; m.store != nil {
 		s.store = shipped.In(m.store.Archive)
 	}
@@ -262,12 +237,8 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 	for _, p := range probes {
 		p.take(r)
 	}
-	// After a pause or an election the nodes report in a moment. Without their clocks, the next round would take this one's timestamps for a lead.
-	for left := clocksPatience; left > 0 && last.Clocks != nil && s.clocks() == nil && wait.For(ctx, firstPause); {
-		left -= firstPause
-	}
-	clocks, timed := s.readClocks(last.ElapsedMs, s.checked), s.manifest.Load().timed
-	r.ReadClocks(clocks, timed)
+	clock := s.clock()
+	r.ReadClock(clock.Record, clock.Known, clock.LatestUs)
 	next, err := r.Close(ctx, s.store, bases, shipped.BasesFor(uint64(s.every.Milliseconds())))
 	if err != nil {
 		return false, err
@@ -278,7 +249,7 @@ func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources
 	}
 	s.edits.drop(len(edits))
 	s.described, s.checked = described, began
-	s.manifest.Store(&latestManifest{next, began, timed || clocks != nil})
+	s.manifest.Store(&latestManifest{next, began})
 	s.bases.follow(ctx, next)
 	if slices.ContainsFunc(next.Tables, func(t *wire.ShippedTable) bool {
 		return bases[shipped.Find(last, t.Table.Id).GetMaking()] != nil && t.Making == "" && !shipped.Restorable(t)
@@ -385,7 +356,7 @@ func (s *Shipper) open(ctx context.Context, line uint64, own bool, sources []con
 		}
 	}
 	s.described, s.checked, s.owedAfterMs = nil, time.Now(), last.ElapsedMs
-	s.manifest.Store(&latestManifest{last, s.checked, false})
+	s.manifest.Store(&latestManifest{last, s.checked})
 	return nil
 }
 
@@ -452,7 +423,7 @@ type Lag struct {
 	Waiting int // tables whose recovery is on, and that have no restorable time since their last gap
 }
 
-// Lag goes by the date, and also by the time since a table's last whole round, in case its clock is ahead.
+// Lag goes by the cluster's clock, and also by the time since a table's last whole round, in case its timestamps are ahead.
 func (s *Shipper) Lag() (lag Lag) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -463,14 +434,17 @@ func (s *Shipper) Lag() (lag Lag) {
 		}
 		return lag
 	}
-	date, elapsedMs := s.date(), int64(latest.ElapsedMs)+time.Since(latest.at).Milliseconds()
+	clock, elapsedMs := s.clock(), int64(latest.ElapsedMs)+time.Since(latest.at).Milliseconds()
 	for _, t := range latest.Tables {
 		if !shipped.Restorable(t) {
 			continue
 		}
 		w := shipped.OpenWindow(t)
 		toUs := cmp.Or(shipped.Misdated(t).GetFromUs(), w.ToUs)
-		if behind := time.Duration(max(date-int64(toUs/1000), elapsedMs-int64(w.ElapsedMs))) * time.Millisecond; behind > lag.Behind {
+		if clock.Disputed != 0 {
+			toUs = min(toUs, clock.Record.GetAgreedUs())
+		}
+		if behind := time.Duration(max(int64(clock.EarliestUs/1000)-int64(toUs/1000), elapsedMs-int64(w.ElapsedMs))) * time.Millisecond; behind > lag.Behind {
 			lag.Behind, lag.Table = behind, t.Table.Name
 		}
 		lag.Waiting = max(lag.Waiting-1, 0)
@@ -487,9 +461,8 @@ func (s *Shipper) HeldUp() (problems []string) {
 		problems = append(problems, fmt.Sprintf("shipping changes for point-in-time recovery, %v behind: %s", lag.Behind.Round(time.Second), s.problem))
 	}
 	for _, t := range s.Manifest().GetTables() {
-		if m := shipped.Misdated(t); m != nil { // one table is named, since as a rule many are
-			problems = append(problems, fmt.Sprintf("point-in-time recovery of tables such as %s, until %s: writes are dated that far ahead, since nodes' clocks were fast, or are slow now. Use backups meanwhile",
-				t.Table.Name, time.UnixMicro(int64(m.ToUs)).UTC().Format(time.RFC3339)))
+		if end := s.misdatedUntil(t); end != "" { // one table is named, since as a rule many are
+			problems = append(problems, fmt.Sprintf("point-in-time recovery of tables such as %s: %s. Use backups meanwhile", t.Table.Name, end))
 			break
 		}
 	}

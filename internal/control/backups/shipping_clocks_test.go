@@ -1,101 +1,148 @@
 package backups
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/backup/shipped"
 	"heatsink/internal/control/controller"
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/clocks"
+	"heatsink/internal/rpc/clusterclock"
 	"heatsink/internal/rpc/wire"
 )
 
-// agentClocks are those of a partition's nodes, and of the faster nodes whose transactions it takes part in.
+const minute, hour = time.Minute, time.Hour
+
+// agentClocks are those of some nodes, which keep the cluster's clock by its real code. The first leads the partition.
 type agentClocks struct {
-	mu              sync.Mutex
-	wrongBy, spread time.Duration
-	clockUs         uint64
-	unheard         bool          // by control
-	stoppedFor      time.Duration // of the agreed date
-	seen            []*wire.Misdating
+	mu      sync.Mutex
+	world   *clocks.World
+	clockUs uint64
+	seen    []*wire.Misdating
 }
 
-func (a *agentClocks) dateUs() uint64 { return uint64(time.Now().Add(a.wrongBy).UnixMicro()) }
-
-func (a *agentClocks) set(wrongBy, spread time.Duration) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.wrongBy, a.spread = wrongBy, spread
+func newAgentClocks(nodes int) *agentClocks {
+	return &agentClocks{world: clocks.New(1, time.Now().Add(-minute), nodes)}
 }
 
-func (a *agentClocks) read() *wire.NodeClocks {
+// with brings the machines up to the present.
+func (a *agentClocks) with(f func(*clocks.World)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.unheard {
-		return nil
-	}
-	return &wire.NodeClocks{EarliestUs: a.dateUs(), LatestUs: a.dateUs() + uint64(a.spread.Microseconds()), AgreedMs: time.Now().Add(-a.stoppedFor).UnixMilli()}
+	a.world.Run(time.Since(a.world.Now))
+	f(a.world)
 }
 
-// stamp dates a write, and notes a lead as a shard does.
-func (a *agentClocks) stamp() uint64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	date := a.dateUs()
-	if a.clockUs = max(a.clockUs, date+uint64(a.spread.Microseconds())); a.clockUs > date+wire.MaxLeadUs {
-		a.seen = append(a.seen, &wire.Misdating{FromUs: date, ToUs: a.clockUs, LeadUs: a.clockUs - date})
-		if n := len(a.seen); n > 1 && a.seen[n-1].ToUs-a.seen[n-2].ToUs <= 1e6 && a.seen[n-2].FromUs <= date && a.seen[n-2].LeadUs >= a.seen[n-1].LeadUs {
-			a.seen[n-2].ToUs, a.seen = a.clockUs, a.seen[:n-1]
+func (a *agentClocks) read() (r clusterclock.Reading) {
+	a.with(func(w *clocks.World) { r = w.Read() })
+	return r
+}
+
+func (a *agentClocks) stamp() uint64 { return a.stampAhead(0) }
+
+// stampAhead dates a write, and notes a lead as a shard does.
+func (a *agentClocks) stampAhead(lead time.Duration) (stampUs uint64) {
+	a.with(func(w *clocks.World) {
+		us, _ := w.Nodes[0].Read()
+		if a.clockUs = max(a.clockUs, uint64(us+lead.Microseconds())); us != 0 && a.clockUs > uint64(us)+3e6 {
+			a.seen = append(a.seen, &wire.Misdating{FromUs: uint64(us), ToUs: a.clockUs})
 		}
-	}
-	return a.clockUs
+		stampUs = a.clockUs
+	})
+	return stampUs
 }
 
-func (a *agentClocks) take() (seen []*wire.Misdating) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	seen, a.seen = a.seen, nil
-	return seen
+func (a *agentClocks) tell(s *wire.Shipment) {
+	a.with(func(w *clocks.World) {
+		us, record := w.Nodes[0].Read()
+		if us == 0 {
+			s.Problem = "it has no clock"
+			return
+		}
+		s.Misdatings, s.ClockSetting, a.seen = a.seen, record.Number(), nil
+	})
 }
 
-// A clockStory has one write a second, so that it knows what a restore to each second would hold.
+// A clockStory has a write in the middle of each second, so that it knows what a restore to each must hold.
 type clockStory struct {
 	shippingCluster
 	*Shipper
-	first   int64           // second
-	stamps  []uint64        // of each second's write
-	wrongBy []time.Duration // the most that any clock was, in each second
+	first  int64    // second
+	stamps []uint64 // of each second's write
+	// Restores up to this second may be off, while nothing has shown that most clocks are wrong.
+	unknowable int64
 }
 
-// pass lets time go by with clocks that are so far off, and returns its last second. Control may be down.
-func (s *clockStory) pass(d, wrongBy, spread time.Duration) int64 {
-	s.agent.clocks.set(wrongBy, spread)
+func (s *clockStory) clocks(f func(*clocks.World)) { s.agent.clocks.with(f) }
+
+func (s *clockStory) setWalls(wrongBy time.Duration, nodes ...int) {
+	s.clocks(func(w *clocks.World) {
+		if len(nodes) == 0 {
+			w.SetWalls(wrongBy)
+		}
+		for _, i := range nodes {
+			w.Nodes[i].WallError = wrongBy
+		}
+	})
+}
+
+// reboot has every machine start with such a clock. No write comes until the nodes have the cluster's.
+func (s *clockStory) reboot(wrongBy time.Duration) {
+	s.setWalls(wrongBy)
+	s.clocks(func(w *clocks.World) { w.PowerCut(0) })
+	s.idle(5)
+}
+
+// idle lets some seconds pass without a write.
+func (s *clockStory) idle(seconds int) {
+	for range seconds {
+		s.stamps = append(s.stamps, s.stamps[len(s.stamps)-1])
+		time.Sleep(time.Second)
+	}
+}
+
+func (s *clockStory) trust() { s.clocks(func(w *clocks.World) { s.check(w.Trust()) }) }
+
+// pass lets time go by, and returns its last second. Control may be down.
+func (s *clockStory) pass(d time.Duration) int64 {
 	for range d / time.Second {
-		s.stamps, s.wrongBy = append(s.stamps, s.agent.clocks.stamp()), append(s.wrongBy, wrongBy.Abs()+spread)
-		if time.Sleep(time.Second); s.Shipper != nil && len(s.stamps)%7 == 0 {
+		time.Sleep(time.Second / 2)
+		s.stamps = append(s.stamps, s.agent.clocks.stamp())
+		if time.Sleep(time.Second / 2); s.Shipper != nil && len(s.stamps)%7 == 0 {
 			s.checkOffers()
 		}
 	}
 	return time.Now().Unix() - 1
 }
 
-func (s *clockStory) windows() []*wire.Timeline_Window {
-	list, err := s.m.Pasts.ListTimelines(s.Context(), &wire.TimelinesRequest{Table: "players", OnlyOwn: true})
-	if s.check(err); len(list.Timelines) == 0 {
+func (s *clockStory) table() *wire.ShippedTable {
+	own, err := s.m.Pasts.own(s.Context())
+	if s.check(err); len(own.byName["players"]) == 0 {
 		return nil
 	}
-	return list.Timelines[0].Windows
+	return own.byName["players"][0]
 }
 
-// checkOffers judges every second that has passed, and that can be restored.
+// checkOffers judges every second that has passed, and that can be restored. It allows no error.
 func (s *clockStory) checkOffers() {
-	for _, w := range s.windows() {
-		for at := max(w.FirstS-s.first, 0); at <= w.LastS-s.first && at < int64(len(s.stamps)); at++ {
-			held, _ := slices.BinarySearch(s.stamps, uint64(s.first+at)*1e6+1)
-			if off := time.Duration(int64(held)-1-at) * time.Second; off.Abs() > slices.Max(s.wrongBy[max(at-1, 0):min(int(at)+2, len(s.stamps))])+4*time.Second {
-				s.Fatalf("after %d s, a restore to second %d is off by %v, and clocks were by %v", len(s.stamps), at, off, s.wrongBy[at])
+	if !s.clock().Known {
+		return
+	}
+	check := s.awaitClock(s.Context())
+	for _, w := range shipped.Windows(s.table()) {
+		for second := max(w.From, s.first+1, s.unknowable+1); second <= w.To && second-s.first < int64(len(s.stamps)); second++ {
+			at, cutUs := second-s.first, uint64(second+w.LeadS)*1e6
+			if (s.stamps[at-1] > cutUs || s.stamps[at] <= cutUs && s.stamps[at] != s.stamps[at-1]) && check(second) == nil {
+				s.Fatalf("after %d s, a restore to second %d ends at %d, and not between %d and %d", len(s.stamps), at, cutUs, s.stamps[at-1], s.stamps[at])
 			}
 		}
 	}
@@ -104,99 +151,168 @@ func (s *clockStory) checkOffers() {
 func (s *clockStory) want(restorable bool, seconds ...int64) {
 	s.Helper()
 	for _, second := range seconds {
-		if slices.ContainsFunc(s.windows(), func(w *wire.Timeline_Window) bool { return w.FirstS <= second && second <= w.LastS }) != restorable {
-			s.Errorf("second %d should be restorable: %t. From %d, the windows are %v", second-s.first, restorable, s.first, s.windows())
+		backup, err := s.m.Pasts.FindRestorePoint(s.Context(), &wire.RestorePoint{Table: "players", Line: s.Manifest().Line, AtS: second})
+		if (err == nil) != restorable || err != nil && !slices.Contains([]codes.Code{codes.OutOfRange, codes.Unimplemented, codes.Unavailable}, status.Code(err)) {
+			s.Errorf("second %d should be restorable: %t. From %d, the windows are %v, and it says: %v", second-s.first, restorable, s.first, shipped.Windows(s.table()), err)
+		} else if restorable {
+			fold, err := foldOf(s.Context(), s.m.store, backup.Point)
+			if at := second - s.first; err != nil || s.stamps[at-1] > uint64(fold.AtS)*1e6 || s.stamps[at] <= uint64(fold.AtS)*1e6 {
+				s.Errorf("second %d is folded as %d: %v", second, fold.GetAtS(), err)
+			}
 		}
 	}
 }
 
+func (s *clockStory) wantWhole() {
+	s.Helper()
+	if w := shipped.Windows(s.table()); len(w) != 1 || w[0].From > s.first+5 || w[0].To < time.Now().Unix()-65 || len(s.HeldUp()) > 0 || s.Lag().Behind > 65*time.Second {
+		s.Errorf("from %d, the windows are %v. The lag is %v, and it says %q", s.first, w, s.Lag(), s.HeldUp())
+	}
+}
+
 func (s *clockStory) elect(f func()) {
-	s.shipping(time.Minute, func(shipper *Shipper) {
+	s.clocks((*clocks.World).Elect)
+	defer s.clocks(func(w *clocks.World) { w.Keeper = nil })
+	s.shipping(minute, func(shipper *Shipper) {
 		s.Shipper = shipper
 		defer func() { s.Shipper = nil }()
 		f()
 	})
 }
 
-func tellClockStory(t *testing.T, name string, wrongBy time.Duration, tell func(*clockStory)) {
+func (s *clockStory) turnOff() {
+	s.check(s.m.decide(s.Context(), func(c *controller.Controller, now time.Duration) error {
+		_, err := c.UpdateTable(now, &wire.TableUpdate{Name: "players", RecoveryDays: new(uint32(0))})
+		return err
+	}))
+}
+
+func tellClockStory(t *testing.T, name string, tell func(*clockStory)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			s := &clockStory{shippingCluster: newShippingCluster(t), first: time.Now().Unix()}
-			s.agent.clocks.set(wrongBy, 0)
-			tell(s)
+			c := newShippingCluster(t)
+			c.agent.clocks = newAgentClocks(6)
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+			tell(&clockStory{shippingCluster: c, first: time.Now().Unix()})
 		})
 	})
 }
 
-const minute = time.Minute
+func TestClocksThatGoWrongCostNoSecondAndSpoilNoRestore(t *testing.T) {
+	errors := []time.Duration{time.Second, 2 * time.Second, 12 * time.Second, 5 * minute, hour, 100 * 24 * hour}
+	for seed := range uint64(12) {
+		tellClockStory(t, strconv.FormatUint(seed, 10), func(s *clockStory) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			wander := func() {
+				for range 5 {
+					s.pass(time.Duration(1+r.IntN(70)) * time.Second)
+					s.setWalls(errors[r.IntN(len(errors))]*time.Duration(r.IntN(3)-1), r.Perm(6)[:1+r.IntN(6)]...)
+					s.clocks(func(w *clocks.World) { w.Nodes[r.IntN(6)].Start() })
+				}
+			}
+			s.elect(wander)
+			wander()
+			s.elect(func() {
+				s.agent.down.Store(seed%2 == 0)
+				wander()
+				s.agent.down.Store(false)
+				s.setWalls(0)
+				s.pass(2 * minute)
+				s.wantWhole()
+			})
+		})
+	}
+}
 
-func TestNoLeadOfTheClocksMakesARestoreWrong(t *testing.T) {
-	for _, lead := range []time.Duration{10 * time.Second, 5 * minute, 20 * minute} {
-		for _, lasts := range []time.Duration{2 * time.Second, 3 * minute} {
-			tellClockStory(t, lead.String()+" for "+lasts.String(), 0, func(s *clockStory) {
+func TestSecondsAreRestorableSoonAfterALargeLead(t *testing.T) {
+	for _, wrongBy := range []time.Duration{2 * time.Second, -3 * time.Second, 1500 * time.Millisecond, 10 * minute, 100 * 24 * hour, -hour} {
+		for _, away := range []bool{false, true} {
+			tellClockStory(t, wrongBy.String(), func(s *clockStory) {
+				var before, doubted int64
 				s.elect(func() {
-					before := s.pass(5*minute+10*time.Second, 0, 0) - 15
-					s.pass(lasts, lead, 0)
-					after := s.pass(lead+2*minute, 0, 0)
-					s.pass(2*minute, 0, 0)
-					if s.want(true, before, after); len(s.HeldUp()) > 0 {
-						s.Errorf("it says %q", s.HeldUp())
+					before = s.pass(5*minute) - 30
+					s.unknowable = math.MaxInt32
+					s.reboot(wrongBy)
+					s.pass(30 * time.Second)
+					s.setWalls(0)
+					s.pass(3 * time.Second)
+					s.unknowable = 0
+					doubted = s.pass(2*minute) - 70
+					if s.want(false, doubted); s.Lag().Behind < 2*minute {
+						s.Errorf("while the clock is disputed, the lag is %v", s.Lag())
+					}
+					s.agent.down.Store(away)
+					s.trust()
+					s.pass(10 * time.Second)
+					s.want(false, doubted)
+				})
+				s.agent.down.Store(false)
+				s.elect(func() {
+					soon := s.pass(70 * time.Second)
+					s.pass(2 * minute)
+					s.want(false, doubted)
+					if s.want(true, before, soon); len(s.HeldUp()) > 0 || s.Lag().Behind > 65*time.Second {
+						s.Errorf("the lag is %v, and it says %q", s.Lag(), s.HeldUp())
+					}
+					if ended := s.exportAfter(s.Shipper, s.startExport(s.Shipper, 0), 2*minute); ended.Status != wire.Transfer_COMPLETED || time.Now().Unix()-ended.AtS > 125 || time.Now().Unix()-ended.AtS < 115 {
+						s.Errorf("an export is %v", ended)
 					}
 				})
 			})
 		}
 	}
-	tellClockStory(t, "from the start", 5*minute, func(s *clockStory) {
+}
+
+func TestNoSecondIsOfferedThatALeaderDatedByAnOldSetting(t *testing.T) {
+	tellClockStory(t, "slept", func(s *clockStory) {
 		s.elect(func() {
-			s.pass(10*minute, 5*minute, 0)
-			s.pass(7*minute, 0, 0)
-		})
-	})
-	tellClockStory(t, "while control is down", 0, func(s *clockStory) {
-		var before int64
-		s.elect(func() { before = s.pass(5*minute, 0, 0) - 70 })
-		s.pass(minute, 3*minute, 0)
-		after := s.pass(10*minute, 0, 0)
-		s.elect(func() {
-			s.pass(2*minute, 0, 0)
+			before := s.pass(62*minute) - 30
+			s.clocks(func(w *clocks.World) { w.Sleep(20*time.Second, append([]*clocks.Machine{w.Control}, w.Nodes...)...) })
+			s.idle(20)
+			s.unknowable = time.Now().Unix() + 10
+			s.pass(20 * time.Second)
+			s.clocks(func(w *clocks.World) { w.Nodes[0].Cut = true })
+			s.trust()
+			s.unknowable = 0
+			doubted := s.pass(3*minute) - 90
+			s.clocks(func(w *clocks.World) { w.Nodes[0].Cut = false })
+			after := s.pass(2 * minute)
+			s.pass(2 * minute)
+			s.want(false, doubted)
 			s.want(true, before, after)
 		})
 	})
-	tellClockStory(t, "put right just before a power cut", 0, func(s *clockStory) {
+}
+
+func TestAWindowThatEndsWhileTheClockIsAheadKeepsNoFalseEnd(t *testing.T) {
+	tellClockStory(t, "10m", func(s *clockStory) {
 		s.elect(func() {
-			s.pass(5*minute, 0, 0)
-			s.pass(5*minute+10*time.Second, 3*minute, 0)
-		})
-		s.pass(10*minute, 0, 0)
-		s.agent.clocks.stoppedFor = 10 * minute
-		s.elect(func() { s.pass(2*minute, 0, 0) })
-	})
-	tellClockStory(t, "put right while the store is down", 0, func(s *clockStory) {
-		s.elect(func() {
-			s.pass(10*minute, 0, 0)
-			s.pass(5*minute, 2*minute, 0)
-			s.agent.down.Store(true)
-			s.pass(5*minute, 0, 0)
-		})
-	})
-	tellClockStory(t, "of some nodes, which are then put right", 0, func(s *clockStory) {
-		s.elect(func() {
-			s.pass(10*minute, 0, 3*minute)
-			s.pass(6*minute, 0, 0)
+			before := s.pass(5*minute) - 30
+			s.unknowable = before + 3600
+			s.reboot(10 * minute)
+			s.pass(2 * minute)
+			s.turnOff()
+			s.pass(2 * minute)
+			s.setWalls(0)
+			s.pass(10 * time.Second)
+			s.trust()
+			end := s.pass(12 * minute)
+			s.want(true, before)
+			s.want(false, s.first+6*60, end-12*60, end-8*60, end-5*60)
 		})
 	})
 }
 
 func TestOperatorsAreToldOfALeadUntilItHasPassed(t *testing.T) {
-	tellClockStory(t, "20m", 0, func(s *clockStory) {
+	tellClockStory(t, "20m", func(s *clockStory) {
 		s.elect(func() {
-			s.pass(5*minute, 0, 0)
-			s.pass(2*minute, 20*minute, 0)
+			s.pass(5 * minute)
+			s.writeAhead(20 * minute)
 			for _, stage := range []struct {
 				lasts time.Duration
 				told  bool
-			}{{10 * minute, true}, {13 * minute, false}} {
-				s.pass(stage.lasts, 0, 0)
+			}{{11 * minute, true}, {13 * minute, false}} {
+				s.pass(stage.lasts)
 				if lag, heldUp := s.Lag(), s.HeldUp(); lag.Behind >= 10*minute != stage.told || len(heldUp) > 0 != stage.told {
 					s.Errorf("after another %v: %+v, and it says %q", stage.lasts, lag, heldUp)
 				}
@@ -205,108 +321,40 @@ func TestOperatorsAreToldOfALeadUntilItHasPassed(t *testing.T) {
 	})
 }
 
-func TestAWindowThatEndsWhileClocksAreAheadKeepsNoFalseEnd(t *testing.T) {
-	for name, away := range map[string]time.Duration{"in one term": 0, "while control is down": 3 * minute} {
-		for _, early := range []time.Duration{0, 10 * minute} {
-			tellClockStory(t, name, early, func(s *clockStory) {
-				var end int64
-				s.elect(func() {
-					s.pass(15*minute, early, 0)
-					s.pass(3*minute, 10*minute, 0)
-					s.check(s.m.decide(s.Context(), func(c *controller.Controller, now time.Duration) error {
-						_, err := c.UpdateTable(now, &wire.TableUpdate{Name: "players", RecoveryDays: new(uint32(0))})
-						return err
-					}))
-					if s.pass(2*minute, 10*minute, 0); away == 0 {
-						end = s.pass(minute, 0, 0)
+func TestNoSecondIsRefusedThoughMostNodesGoUnheardForARound(t *testing.T) {
+	tellClockStory(t, "30s", func(s *clockStory) {
+		s.elect(func() {
+			s.pass(5*minute - 10*time.Second)
+			for _, cut := range []bool{true, false} {
+				s.clocks(func(w *clocks.World) {
+					for _, m := range w.Nodes {
+						m.Cut = cut
 					}
 				})
-				end = max(end, s.pass(away, 0, 0))
-				s.elect(func() {
-					s.pass(12*minute, 0, 0)
-					s.want(true, s.first+13*60)
-					s.want(false, end, end+60)
-				})
-			})
-		}
-	}
-}
-
-func TestClocksThatAreSlowOrApartLeaveRecoveryWhole(t *testing.T) {
-	tellClockStory(t, "apart", 0, func(s *clockStory) {
-		s.elect(func() {
-			s.pass(20*minute, 0, 5*minute)
-			if w := s.windows(); len(w) != 1 || w[0].LastS < time.Now().Unix()-60 || len(s.HeldUp()) > 0 {
-				s.Errorf("the windows are %v, and it says %q", w, s.HeldUp())
+				s.pass(40 * time.Second)
 			}
-		})
-	})
-	tellClockStory(t, "slow", 0, func(s *clockStory) {
-		s.elect(func() {
-			before := s.pass(30*minute, 0, 0)
-			s.pass(2*minute, -20*minute, 0)
-			after := s.pass(2*minute, 0, 0)
-			s.pass(2*minute, 0, 0)
-			s.want(true, before-22*60, before-16*60, before-70, after) // all but the seconds that they showed again
-		})
-	})
-	tellClockStory(t, "1970", 0, func(s *clockStory) {
-		var before int64
-		s.elect(func() { before = s.pass(10*minute+30*time.Second, 0, 0) - 70 })
-		wrongBy := -time.Since(time.Unix(100, 0))
-		s.pass(time.Second, wrongBy, 0)
-		s.elect(func() {
-			s.pass(5*minute, wrongBy, 0)
-			s.want(true, s.first+60, before)
-		})
-		s.pass(time.Second, 0, 0)
-		s.elect(func() {
-			after := s.pass(2*minute, 0, 0)
-			s.pass(2*minute, 0, 0)
-			s.want(true, s.first+60, before, after)
-			s.want(false, before+60) // a quiet partition's later writes may be dated before it
+			s.pass(2 * minute)
+			s.wantWhole()
 		})
 	})
 }
 
-func TestSecondsAreRestorableSoonAfterALargeLead(t *testing.T) {
-	if knownbug.Fails(t, "D880", "should be restorable: true") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		s := &clockStory{shippingCluster: newShippingCluster(t), first: time.Now().Unix()}
+func TestWhatRelease05HasRefusedStaysRefused(t *testing.T) {
+	tellClockStory(t, "stored", func(s *clockStory) {
+		var m *wire.ShippingManifest
+		s.elect(func() { s.pass(10 * minute); m = s.Manifest().CloneVT() })
+		us := func(second int64) uint64 { return uint64(s.first+second) * 1e6 }
+		w := shipped.OpenWindow(m.Tables[0])
+		w.Misdatings, w.Ahead, w.UntimedMs = []*wire.Misdating{{FromUs: us(100), ToUs: us(200)}}, &wire.Misdating{FromUs: us(500), ToUs: us(700)}, 5000
+		m.Round, m.Clocks = m.Round+1, &wire.NodeClocks{EarliestUs: us(500), LatestUs: us(500), UntimedMs: 5000}
+		s.check(s.agent.store.PutManifest(s.Context(), m))
 		s.elect(func() {
-			s.pass(5*minute, 0, 0)
-			s.pass(2*minute, 100*24*time.Hour, 0)
-			soon := s.pass(2*minute, 0, 0)
-			s.pass(3*minute, 0, 0)
-			s.want(true, soon)
-		})
-	})
-}
-
-// goUnheard has control miss most nodes' reports from just before a round, while their clocks are right.
-func goUnheard(t *testing.T, d time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
-		s := &clockStory{shippingCluster: newShippingCluster(t), first: time.Now().Unix()}
-		s.elect(func() {
-			before := s.pass(5*minute-time.Second, 0, 0) - 20
-			for _, unheard := range []bool{true, false} {
-				s.agent.clocks.mu.Lock()
-				s.agent.clocks.unheard = unheard
-				s.agent.clocks.mu.Unlock()
-				s.pass(d, 0, 0)
+			s.pass(5 * minute)
+			want := []shipped.Window{{From: shipped.SecondOf(w.FromUs), To: s.first + 100}, {From: s.first + 201, To: s.first + 500}}
+			if got := shipped.Windows(s.table()); len(got) != 3 || !slices.Equal(got[:2], want) || got[2].From != s.first+701 || s.Manifest().Clocks != nil {
+				s.Errorf("from %d, the windows are %v, and the clocks %v", s.first, got, s.Manifest().Clocks)
 			}
-			s.pass(2*minute, 0, 0)
-			s.want(true, before)
+			s.want(true, s.first+50, s.first+300, s.first+750)
 		})
 	})
-}
-
-func TestARoundWaitsAMomentForTheNodesClocks(t *testing.T) { goUnheard(t, 3*time.Second) }
-
-func TestNoSecondIsRefusedThoughMostNodesGoUnheardForARound(t *testing.T) {
-	if !knownbug.Fails(t, "D883", "should be restorable: true") {
-		goUnheard(t, 30*time.Second)
-	}
 }

@@ -1,7 +1,6 @@
 package backups
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -113,5 +112,8 @@ func (s *Shipper) CatchUp(ctx context.Context, name string) {
 
 // goneAfter takes the end of a deleted table's history, if that has all its writes. Otherwise all that is known is that it is gone by now.
 func (s *Shipper) goneAfter(endUs uint64) int64 {
-	return cmp.Or(int64(endUs/1e6), int64(s.clocks().GetLatestUs()/1e6), s.date()/1000)
+	if endUs == 0 {
+		return s.present()
+	}
+	return s.secondOf(endUs / 1e6 * 1e6)
 }

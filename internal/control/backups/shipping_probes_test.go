@@ -39,11 +39,9 @@ func (c shippingCluster) exportAfter(s *Shipper, t *wire.Transfer, d time.Durati
 	return t
 }
 
-// writeAhead returns the commit time of a write that clocks dated so far ahead, for just that moment.
+// writeAhead returns the commit time of a write that a leader without the cluster's clock dated so far ahead.
 func (c shippingCluster) writeAhead(lead time.Duration) uint64 {
-	c.agent.clocks.set(lead, 0)
-	defer c.agent.clocks.set(0, 0)
-	return c.agent.clocks.stamp()
+	return c.agent.clocks.stampAhead(lead)
 }
 
 func TestNoClockKeepsAnAcknowledgedWriteFromAnExportOrADeletedTablesHistory(t *testing.T) {

@@ -35,7 +35,7 @@ type shippingAgent struct {
 	exportsHang atomic.Bool
 
 	lockedUs atomic.Uint64 // zero for no lock
-	clocks   agentClocks
+	clocks   *agentClocks
 }
 
 func (a *shippingAgent) Export(_ context.Context, r *wire.ExportRequest, _ ...grpc.CallOption) (*wire.BackupSegment, error) {
@@ -51,7 +51,8 @@ func (a *shippingAgent) Ship(ctx context.Context, r *wire.ShipRequest, _ ...grpc
 	now, hold, response := a.clocks.stamp(), a.store.NewHold(r), new(wire.ShipResponse)
 	lockedUs := cmp.Or(a.lockedUs.Load(), math.MaxUint64)
 	for _, order := range r.Orders {
-		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: min(now, lockedUs), ClockUs: now, LockedUs: lockedUs, Misdatings: a.clocks.take()}
+		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: min(now, lockedUs), ClockUs: now, LockedUs: lockedUs}
+		a.clocks.tell(s)
 		if response.Shipments = append(response.Shipments, s); r.Line == 0 {
 			continue
 		}
@@ -78,7 +79,7 @@ func newShippingCluster(t *testing.T) shippingCluster { return newShippingCluste
 func newShippingClusterAt(t *testing.T, at level.Level) shippingCluster {
 	c := shippingCluster{cluster: newClusterAt(t, at), bucket: new(shippedtest.Memory)}
 	c.store = &Store{archive.In(c.bucket), "memory"}
-	c.agent = &shippingAgent{store: shipped.In(c.store.Archive)}
+	c.agent = &shippingAgent{store: shipped.In(c.store.Archive), clocks: newAgentClocks(1)}
 	c.agents = c.agent
 	c.term(func(m *Manager) {
 		c.check(m.decide(t.Context(), func(s *controller.Controller, now time.Duration) error {

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path"
 	"strings"
@@ -36,7 +37,12 @@ func (ts *Transfers) prepareExport(ctx context.Context, call uint64, by string, 
 		defer cancel()
 		probed, foundUs = shipper.probeNow(ctx, t.Table)
 	}
-	latestMs := max(t.StartedMs, int64(shipper.clocks().GetLatestUs()/1000))
+	if named := max(t.AtS, t.FromS); named != 0 {
+		if err := shipper.awaitClock(ctx)(named); err != nil {
+			return nil, err
+		}
+	}
+	presentS, foundS := max(t.StartedMs/1000, shipper.present()), shipper.secondOf(foundUs)
 	own, err := ts.m.Pasts.own(ctx)
 	return func(c *controller.Controller, now time.Duration) error {
 		table, err := c.DescribeTable(t.Table)
@@ -45,11 +51,11 @@ func (ts *Transfers) prepareExport(ctx context.Context, call uint64, by string, 
 			return err
 		case table.GetRecoveryDays() == 0:
 			return status.Errorf(codes.Unimplemented, "Point in time recovery is not enabled for table '%s'", t.Table)
-		case max(t.AtS, t.FromS) > max(latestMs/1000+1, shipped.SecondOf(foundUs)): // a second is for the caller's clock
+		case max(t.AtS, t.FromS) > max(presentS+1, foundS): // a second is for the caller's clock
 			return status.Error(codes.OutOfRange, "the time of the export is in the future")
 		}
 		if t.TableId = table.Id; probed == table.Id {
-			t.LeastS = leastSecond(t, foundUs)
+			t.LeastS = shipper.leastSecond(t, foundUs)
 		}
 		if _, err := exportedSecond(shipped.Find(own.manifest, table.Id), t); err != nil {
 			return status.Error(codes.OutOfRange, err.Error())
@@ -59,11 +65,11 @@ func (ts *Transfers) prepareExport(ctx context.Context, call uint64, by string, 
 }
 
 // leastSecond takes what a probe has found.
-func leastSecond(t *wire.Transfer, foundUs uint64) int64 {
+func (s *Shipper) leastSecond(t *wire.Transfer, foundUs uint64) int64 {
 	if foundUs == 0 {
 		return 0
 	}
-	return max(shipped.SecondOf(foundUs), t.FromS)
+	return max(s.secondOf(foundUs), t.FromS)
 }
 
 // exportedSecond returns the time of an export once that can be restored, and until then zero. The table is nil if nothing has been shipped.
@@ -133,7 +139,7 @@ func (ts *Transfers) writeExport(ctx context.Context, job *wire.BackupJob, t *wi
 	if err != nil {
 		return err
 	}
-	t.AtS = base.Point.AtS
+	t.AtS, t.LeadS = base.Point.AtS, base.Point.LeadS
 	manifest, err := ts.m.store.Manifest(ctx, base)
 	if err != nil {
 		return err
@@ -167,7 +173,7 @@ func (ts *Transfers) awaitBase(ctx context.Context, job *wire.BackupJob) (*wire.
 	probe, stop := ts.m.Pasts.shipper.startProbe(t.TableId)
 	defer stop()
 	for {
-		t.LeastS = cmp.Or(t.LeastS, leastSecond(t, probe.foundUs.Load()))
+		t.LeastS = cmp.Or(t.LeastS, ts.m.Pasts.shipper.leastSecond(t, probe.foundUs.Load()))
 		var ending wire.ShippedTable_Ending // first, or the last round might come between the two
 		err := ts.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 			ending = c.Shipping.Ending(t.TableId)
@@ -179,14 +185,14 @@ func (ts *Transfers) awaitBase(ctx context.Context, job *wire.BackupJob) (*wire.
 		}
 		table := shipped.Find(own.manifest, t.TableId)
 		at, err := exportedSecond(table, t)
+		ahead := ts.m.Pasts.shipper.misdatedUntil(table)
 		switch {
 		case err != nil && own.manifest != nil:
 			return nil, failure{"InvalidExportTimeException", err.Error()}
 		case at == 0 && ending != wire.ShippedTable_NOT_ENDED:
 			return nil, failure{"PointInTimeRecoveryUnavailableException", "the table was deleted, or its recovery was turned off, before the time of the export could be restored"}
-		case at == 0 && shipped.Misdated(table) != nil: // which may last for days, so the export must be able to give up
-			return nil, fmt.Errorf("the table's writes are dated ahead, up to %s, since nodes' clocks were fast, or are slow now",
-				time.UnixMicro(int64(shipped.Misdated(table).ToUs)).UTC().Format(time.RFC3339))
+		case at == 0 && ahead != "": // which may last for days, so the export must be able to give up
+			return nil, errors.New("the table's " + ahead)
 		case at == 0:
 			if ts.m.note(job, nil); !wait.For(ctx, firstPause) {
 				return nil, ctx.Err()
@@ -198,7 +204,7 @@ func (ts *Transfers) awaitBase(ctx context.Context, job *wire.BackupJob) (*wire.
 		if err := cmp.Or(err, lastErr); err != nil {
 			return nil, err
 		}
-		base.Point = &wire.RestorePoint{AtS: at, LastLink: last.Last, AfterLink: first.After}
+		base.Point = &wire.RestorePoint{AtS: at, LeadS: shipped.LeadAt(table, at), LastLink: last.Last, AfterLink: first.After}
 		return base, nil
 	}
 }

@@ -44,6 +44,8 @@ type Config struct {
 	CellSize int          // zero for placement.CellSize; only tests have another
 	Controls []string     // the addresses of all control processes
 	Date     func() int64 // milliseconds since 1970, for the history and for the dates of signatures; nil stops that clock
+	// ClockSetting returns the number of the latest setting of the clock that dates writes. It may be nil.
+	ClockSetting func() uint64
 	// EscrowKey encrypts what control leaves with the nodes.
 	EscrowKey [32]byte
 	// OwnerPlans has Flush return each [Plan] unmade, for an owner that answers routers meanwhile.

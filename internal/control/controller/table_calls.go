@@ -71,6 +71,9 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	meta := request.CloneVT()
 	meta.Id, meta.CreatedMs, meta.Status, meta.Bytes, meta.Items = id, wallMs, wire.Table_CREATING, 0, 0
+	if meta.ClockSetting = 0; s.cfg.ClockSetting != nil {
+		meta.ClockSetting = s.cfg.ClockSetting()
+	}
 	meta.EarlierWritesUntilMs = max(s.earlier.until(meta.Name), s.decisions.missedUntil())
 	if meta.Restore == nil {
 		meta.Seed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.cfg.Rand.Uint64()), s.cfg.Rand.Uint64())

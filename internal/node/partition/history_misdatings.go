@@ -7,22 +7,21 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A lead of the timestamps over the clocks can come and go between two rounds of shipping, or while the store is down.
-// So the state keeps each that a leader has seen, until a manifest has it. Package shipped judges them.
+// A leader logs each span of timestamps that don't come from the cluster's clock. The state keeps it until a manifest has it, so no outage loses it.
 
 // maxMisdatings bounds a list of them.
 const maxMisdatings = 16
 
-// LatestRound returns the last in which the partition was shipped, or zero.
-func LatestRound(s *wire.ShippingState) (round uint64) {
+// latestRound returns the last in which the partition was shipped, or zero.
+func latestRound(s *wire.ShippingState) (round uint64) {
 	for _, m := range s.GetMarks() {
 		round = max(round, m.Round)
 	}
 	return round
 }
 
-// WithMisdating adds a copy of one to a list, which is in the order of their beginnings. It joins two that begin together, or the closest two if there are too many.
-func WithMisdating(all []*wire.Misdating, m *wire.Misdating) []*wire.Misdating {
+// withMisdating adds a copy of one to a list, which is in the order of their beginnings. It joins two that begin together, or the closest two if there are too many.
+func withMisdating(all []*wire.Misdating, m *wire.Misdating) []*wire.Misdating {
 	all = append(all, m.CloneVT())
 	slices.SortFunc(all, func(a, b *wire.Misdating) int { return cmp.Compare(a.FromUs, b.FromUs) })
 	closest, gap := 0, func(i int) uint64 { return all[i+1].FromUs - all[i].FromUs }
@@ -35,13 +34,17 @@ func WithMisdating(all []*wire.Misdating, m *wire.Misdating) []*wire.Misdating {
 		return all
 	}
 	a, b := all[closest], all[closest+1]
-	a.ToUs, a.LeadUs, a.Round = max(a.ToUs, b.ToUs), max(a.LeadUs, b.LeadUs), max(a.Round, b.Round)
+	a.ToUs, a.LeadUs, a.Round, a.Token = max(a.ToUs, b.ToUs), max(a.LeadUs, b.LeadUs), max(a.Round, b.Round), 0 // no one leader can answer for both
 	return slices.Delete(all, closest+1, closest+2)
 }
 
 func applyMisdating(st *wire.PartitionState, m *wire.Misdating) {
-	if s := st.History.GetShipping(); s != nil {
-		s.Misdatings = WithMisdating(s.Misdatings, &wire.Misdating{FromUs: m.FromUs, ToUs: m.ToUs, LeadUs: m.LeadUs, Round: LatestRound(s)})
+	switch s := st.History.GetShipping(); {
+	case s == nil:
+	case m.Token != 0 && m.ToUs == 0:
+		s.Misdatings = slices.DeleteFunc(s.Misdatings, func(logged *wire.Misdating) bool { return logged.Token == m.Token })
+	default:
+		s.Misdatings = withMisdating(s.Misdatings, &wire.Misdating{FromUs: m.FromUs, ToUs: m.ToUs, LeadUs: m.LeadUs, Round: latestRound(s), Token: m.Token})
 	}
 }
 

@@ -110,7 +110,7 @@ func joinShipping(left, right *wire.ShippingState) {
 	left.ShippedUs, left.WholeRound = min(left.ShippedUs, right.GetShippedUs()), max(left.WholeRound, right.GetWholeRound())
 	left.EarlierErasUs = max(left.EarlierErasUs, right.GetEarlierErasUs())
 	for _, m := range right.GetMisdatings() {
-		left.Misdatings = WithMisdating(left.Misdatings, m)
+		left.Misdatings = withMisdating(left.Misdatings, m)
 	}
 }
 
@@ -149,6 +149,9 @@ func NewCargo(st *wire.PartitionState, order *wire.ShipOrder, lockedUs uint64) *
 	c := &Cargo{Shipment: &wire.Shipment{Last: min(order.Last, st.Desc.Last), Generation: st.Desc.Generation}, order: order}
 	c.Broken, c.ClosedUs = !fits(st, order.Command), min(st.TimestampUs, lockedUs)
 	c.ClockUs, c.LockedUs = st.TimestampUs, lockedUs
+	for _, m := range st.History.GetShipping().GetMisdatings() {
+		c.Misdatings = append(c.Misdatings, m.CloneVT())
+	}
 	hashes := keyspace.Range{First: order.First, Last: c.Last}
 	now := &wire.ShippingCursor{Line: order.Command.Line, Round: order.Command.Round}
 	if order.Command.Window == order.Command.Round {

@@ -25,20 +25,15 @@ func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage, 
 	host := old.host
 	state, record := decree(old, order)
 	// They come after the writes that are in the log, and before the replica leads: under those that it has, items might expire.
+	// The lost members may have given out later timestamps than that log does, so those of a table with a history begin a new era.
 	settings := settingsOf(order)
 	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(keepTo + 1), Data: encodeCommand(host.Level(), state, settings)}})
 
 	return StartSalvaged(now, host, owner, Stored{old.name, record, state})
 }
 
-// settingsOf returns the command that follows a survivor's log. The lost members may have given out later timestamps than that log
-// does, so the settings of a table with a history begin a new era.
 func settingsOf(order *wire.Salvage) *wire.Command {
-	cmd := &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
-	if order.Settings.GetHistory() != nil {
-		cmd.LeastUs = uint64(order.DateMs) * 1000
-	}
-	return cmd
+	return &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
 }
 
 // Held says how far a replica with data has got.

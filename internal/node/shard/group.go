@@ -21,7 +21,6 @@ type group struct {
 	lead    *leadership // nil unless it leads
 	merger
 	obstruction obstruction
-	misdatings  leadWatch
 
 	held      *keyspace.Range // under which the table finds it; nil while it is uninitialized
 	watching  []string

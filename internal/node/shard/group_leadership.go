@@ -54,6 +54,7 @@ type leadership struct {
 	replays    replays
 	proofs     proofs // for inquiries
 	denials    denialLog
+	dater      dater
 
 	// For transactions:
 	locks   locks
@@ -91,7 +92,7 @@ type pendingRead struct {
 
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, inherited: horizon{at: g.s.now}}
-	l.writes.l, l.sweep.l, l.impatience.l, l.room.l, l.comparer.l, l.ticker.l = l, l, l, l, l, l
+	l.writes.l, l.sweep.l, l.impatience.l, l.room.l, l.comparer.l, l.ticker.l, l.dater.l = l, l, l, l, l, l, l
 	l.feeding.l, l.entries.l, l.locks.l, l.settler.l, l.cutter.l = l, l, l, l, l
 	return l
 }
@@ -136,8 +137,7 @@ func (l *leadership) confirm(c *call) {
 // command logs anything but a write. Done may be nil.
 func (l *leadership) command(cmd *wire.Command, done func(took bool)) bool {
 	cmd.Proposal = l.s.nextProposal()
-	date(l.g, cmd)
-	if !l.g.replica.AsLeader().Propose(l.s.now, cmd) {
+	if !l.dater.date(cmd) || !l.g.replica.AsLeader().Propose(l.s.now, cmd) {
 		return false
 	}
 	l.comparer.proposed(cmd)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
+
+var errNoClock = errors.New("a partition's nodes have yet to hear the cluster's clock")
 
 // Ship logs an order's command, and freezes the rows that it asks for. An order without one only asks for the partition's marks.
 // It calls done once, now or from a later call.
@@ -30,7 +33,11 @@ func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partit
 		return
 	}
 	must(s.host.Level().Raise(level.PointInTime))
-	g.misdatings.review(g)
+	clock := clockOf(s.host, g.applied())
+	if !clock.timed {
+		done(nil, errNoClock)
+		return
+	}
 	cmd := order.Command.CloneVT()
 	cmd.Generation = g.applied().Generation
 	logCommand(g, &wire.Command{Kind: &wire.Command_Ship{Ship: cmd}}, func(err error) {
@@ -43,7 +50,7 @@ func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partit
 			lockedUs = min(lockedUs, lock.TimestampUs)
 		}
 		cargo := partition.NewCargo(g.replica.State(), order, lockedUs)
-		cargo.Misdatings = g.misdatings.all(g)
+		cargo.ClockSetting = clock.setting
 		if !cargo.HasRows() {
 			done(cargo, nil)
 			return

@@ -161,6 +161,7 @@ func TestTimestampsAndRetentionOutlastClocksThatJump(t *testing.T) {
 	const fiftyYears = 50 * 365 * 24 * 3600_000
 	st := newStage(t, "a", "b", "c")
 	st.keepHistory(time.Minute, 0)
+	st.loseClock()
 	for _, wall := range []int64{fiftyYears, 1, fiftyYears} {
 		st.actors["a"].clocks = map[string]int64{"a": wall, "b": wall, "c": wall}
 		st.do(st.increment(1))
@@ -179,147 +180,12 @@ func TestTimestampsAndRetentionOutlastClocksThatJump(t *testing.T) {
 func TestRecordsHaveTheRightDateAfterEveryMachineHasBeenOffForAWeek(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.keepHistory(time.Hour, 0)
+	st.loseClock()
 	wall := (st.now + 7*24*time.Hour).Milliseconds()
 	st.actors["a"].clocks = map[string]int64{"a": wall, "b": wall, "c": wall}
 	st.write(1)
 	if _, records := st.filed(0); int64(records[0].TimestampUs/1000) != wall {
 		t.Errorf("a record of %d ms has the timestamp %d", wall, records[0].TimestampUs)
-	}
-}
-
-// A shippedStage has one partition whose recovery is on, and which has had its first round.
-type shippedStage struct {
-	*stage
-	t       *testing.T
-	cursors []*wire.ShippingCursor
-}
-
-func newShippedStage(t *testing.T) *shippedStage {
-	st := &shippedStage{stage: newStage(t, "a", "b", "c"), t: t}
-	settings := st.holder(st.leader(0), 0).replica.State().Settings.CloneVT()
-	settings.Version, settings.History = settings.Version+1, &wire.HistorySettings{Era: 1, Shipped: true}
-	st.admin(0, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
-	st.pass(1, 0)
-	st.cursors = st.ship(1).Cursors
-	st.pass(1, 0)
-	return st
-}
-
-// date keeps slow clocks above the date that has surely passed.
-func (st *shippedStage) date() time.Duration { return st.now + time.Minute }
-
-func (st *shippedStage) setClocks(own, others time.Duration) {
-	for name, a := range st.actors {
-		ms := (st.date() + others).Milliseconds()
-		a.clocks = map[string]int64{"a": ms, "b": ms, "c": ms}
-		a.clocks[name] = (st.date() + own).Milliseconds()
-	}
-}
-
-func (st *shippedStage) look() {
-	for _, name := range st.names {
-		st.actors[name].shard.Report(st.now, new(wire.NodeReport))
-		st.actors[name].flush()
-	}
-	st.run(time.Second)
-}
-
-func (st *shippedStage) pass(seconds int, wrongBy time.Duration) {
-	for range seconds {
-		st.setClocks(wrongBy, wrongBy)
-		st.look()
-	}
-}
-
-func (st *shippedStage) ship(round uint64) (answer *wire.Shipment) {
-	leader := st.holder(st.leader(0), 0)
-	order := &wire.ShipOrder{Table: leader.name.Table, Last: math.MaxUint64, Command: &wire.ShipCommand{Line: 1, Lines: []uint64{1}, Window: 1, Round: round, Cursors: st.cursors}}
-	leader.s.Ship(st.now, order, func(c *partition.Cargo, err error) {
-		if err != nil || c.Broken {
-			st.t.Fatal(c, err)
-		}
-		c.Close()
-		answer = c.Shipment
-	})
-	st.actors[st.leader(0)].flush()
-	st.run(10 * time.Millisecond)
-	return answer
-}
-
-// So it doesn't matter if no process sees the clocks put right.
-func TestNoWriteIsDatedBeyondALeapOfTheClocksUntilTheLogHasThat(t *testing.T) {
-	st := newShippedStage(t)
-	state, leaptUs := st.holder("a", 0).replica.State, uint64(st.date().Microseconds())
-	st.setClocks(time.Hour, time.Hour)
-	if st.write(1); state().TimestampUs > leaptUs+1e6 || state().TimestampUs+1e6 < leaptUs {
-		t.Errorf("a write at %d is dated %d", leaptUs, state().TimestampUs)
-	}
-	st.pass(1, time.Hour)
-	st.write(1)
-	if m := state().History.Shipping.Misdatings; len(m) != 1 || m[0].FromUs > leaptUs+1e6 || m[0].ToUs < state().TimestampUs || state().TimestampUs < leaptUs+3600e6 {
-		t.Errorf("after a leap at %d, a write is dated %d, and the state has %v", leaptUs, state().TimestampUs, m)
-	}
-}
-
-func TestNeitherLateReportsNorOneWrongClockPassForALeap(t *testing.T) {
-	for _, c := range []struct{ own, others time.Duration }{{0, -10 * time.Second}, {time.Hour, 0}, {-10 * time.Second, 0}} {
-		st := newShippedStage(t)
-		for range 3 {
-			st.setClocks(c.own, c.others)
-			st.look()
-		}
-		st.pass(2, 0)
-		if m := st.ship(2).Misdatings; len(m) > 0 {
-			t.Errorf("%+v: it tells of %v", c, m)
-		}
-	}
-}
-
-func TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt(t *testing.T) {
-	st := newShippedStage(t)
-	date, pass, ship := st.date, st.pass, st.ship
-	pass(5, 20*time.Second)
-	st.write(1)
-	putRightUs, aheadUs := uint64(date().Microseconds()), st.holder("a", 0).replica.State().TimestampUs
-	pass(40, 0)                                                                                    // the lead passes with nothing written
-	if logged := st.holder("b", 0).replica.State().History.Shipping.Misdatings; len(logged) != 2 { // the leap, and the lead
-		t.Errorf("a follower has %v", logged)
-	}
-	for round := uint64(2); round <= 3; round++ { // the first of these never reaches a manifest
-		answer := ship(round)
-		if m := answer.Misdatings; len(m) != 2 || !slices.ContainsFunc(m, func(m *wire.Misdating) bool {
-			return m.FromUs <= putRightUs && m.ToUs == aheadUs && m.LeadUs >= 15e6
-		}) {
-			t.Errorf("timestamps led from %d to %d, and round %d is told %v", putRightUs, aheadUs, round, m)
-		} else if round == 3 {
-			st.cursors = answer.Cursors
-		}
-	}
-	if m := ship(4).Misdatings; len(m) > 0 {
-		t.Errorf("it still tells of %v", m)
-	}
-
-	pass(50, 0)
-	fellUs := uint64(date().Microseconds())
-	pass(1, -30*time.Second) // to well above its timestamps
-	st.write(1)
-	pass(40, 0)
-	stampedUs := st.holder("a", 0).replica.State().TimestampUs
-	if m := ship(5).Misdatings; len(m) != 2 || m[0].FromUs > stampedUs || m[0].ToUs+2e6 < fellUs { // and the leap back
-		t.Errorf("a write after %d is dated %d, and it tells of %v", fellUs, stampedUs, m)
-	}
-}
-
-func TestAWriteIsNotDatedEarlyBecauseTheOthersReportsCameLate(t *testing.T) {
-	const wall = 1_000_000
-	for lag, want := range map[int64]int64{500: wall, 60_000: wall - 60_000} { // the second is no delay: the leader's clock is fast
-		st := newStage(t, "a", "b", "c")
-		st.keepHistory(time.Hour, 0)
-		st.actors["a"].clocks = map[string]int64{"a": wall, "b": wall - lag, "c": wall - lag}
-		st.write(1)
-		if _, records := st.filed(0); int64(records[0].TimestampUs/1000) != want {
-			t.Errorf("with the others %d ms behind, its timestamp is %d", lag, records[0].TimestampUs)
-		}
 	}
 }
 

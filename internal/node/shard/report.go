@@ -92,7 +92,7 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	s.now = now
 	s.recordings.expire(now)
 	s.server.comparisons.findDue(s.server)
-	watchLeads(s.tables)
+	s.server.untimed = slices.DeleteFunc(s.server.untimed, (*dater).settle)
 	if report.Full {
 		s.reports.startOver(now, s.tables, report)
 	}

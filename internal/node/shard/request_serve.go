@@ -43,6 +43,7 @@ type server struct {
 	feeders      feeders
 	comparisons  comparisons
 	historyReads historyReads
+	untimed      []*dater                  // those that have guesses to settle
 	jobs         []*Job                    // to be handed out at the end of this Flush
 	runnable     []interface{ evaluate() } // queues and crowds, whose jobs are made then
 	recalls      int                       // jobs for calls that admission has yet to see

@@ -353,8 +353,7 @@ func (w *writeQueues) propose() {
 			j.items[0].commands(add)
 		}
 	}
-	date(l.g, commands...)
-	proposed := len(commands) == 0 || l.g.replica.AsLeader().Propose(l.s.now, commands...)
+	proposed := len(commands) == 0 || l.dater.date(commands...) && l.g.replica.AsLeader().Propose(l.s.now, commands...)
 	for _, j := range jobs {
 		if proposed {
 			commands = j.logged(commands)

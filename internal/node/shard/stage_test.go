@@ -48,8 +48,9 @@ type actor struct {
 	due       time.Duration
 	stuck     bool // its syncs don't finish
 	ticket    uint64
-	lateness  time.Duration    // that it reports to others
-	clocks    map[string]int64 // the wall clocks that it knows, where they aren't the stage's
+	lateness  time.Duration         // that it reports to others
+	clocks    map[string]int64      // the wall clocks that it knows, where they aren't the stage's
+	cluster   map[string]groupClock // likewise the cluster's, with its offset from the stage's; one that isn't timed is missing
 
 	cramped bool // no snapshot fits on its disk
 	slow    bool // its snapshots wait in sending
@@ -225,6 +226,16 @@ func (a *actor) WallClock(address string) int64 {
 }
 
 func (a *actor) PassedDate(string) int64 { return a.st.now.Milliseconds() }
+
+func (a *actor) ClusterClock(address string) (us int64, setting uint64) {
+	c, other := a.cluster[address]
+	if other && !c.timed {
+		return 0, c.setting
+	}
+	return 1000*a.st.now.Milliseconds() + int64(c.us), c.setting
+}
+
+func (a *actor) ClockLeadUs() int64 { return 0 }
 
 func (a *actor) Elapsed() time.Duration { return a.st.now }
 

@@ -185,7 +185,8 @@ func (s streamCalls) iterator(ctx context.Context, scope dynamo.Scope, in *reque
 	case request.TrimHorizon:
 		it.Oldest = true
 	case request.AtTimestamp:
-		it.Oldest, it.After = true, stream.Through(max(in.TimestampUs(stream.LastTimestamp), 1)-1)
+		us := min(s.Dates().StreamTimestamp(meta, in.TimestampUs(stream.LastTimestamp)), stream.LastTimestamp)
+		it.Oldest, it.After = true, stream.Through(max(us, 1)-1)
 	case request.AtSequence, request.AfterSequence:
 		var ok bool
 		if it.After, ok = it.ParseSequence(*in.SequenceNumber); !ok {

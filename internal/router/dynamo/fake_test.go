@@ -37,6 +37,7 @@ import (
 type fakeCluster struct {
 	mu     sync.Mutex
 	date   clock.Clock
+	dates  *wire.ClockRecord
 	disk   *memory.Engine
 	keys   map[string]*wire.AccessKey
 	tables map[string]*fakeTable
@@ -103,6 +104,8 @@ func (f *fakeCluster) with(change func()) {
 func hashOf(pk string) uint64 {
 	return keyspace.Seed{}.Hash(item.NewKey(item.String(pk), item.Value{}))
 }
+
+func (f *fakeCluster) Dates() *wire.ClockRecord { return f.dates }
 
 func (f *fakeCluster) Clock() *clock.Clock { return &f.date }
 

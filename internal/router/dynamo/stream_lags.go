@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/router/stream"
+	"heatsink/internal/rpc/wire"
 )
 
 // lagsReported bounds a report to control.
@@ -20,10 +21,10 @@ type streamLags struct {
 }
 
 // note takes the age of a page's last record for its consumer's lag, unless the page has caught up.
-func (l *streamLags) note(now time.Time, table string, page stream.Page) {
+func (l *streamLags) note(now time.Time, dates *wire.ClockRecord, table string, page stream.Page) {
 	var ms int64
 	if n := len(page.Records); n > 0 && !page.CaughtUp && !page.Ended {
-		ms = max(0, now.UnixMilli()-int64(page.Records[n-1].TimestampUs/1000))
+		ms = max(0, now.UnixMilli()-int64(dates.DateOf(page.Records[n-1].TimestampUs)/1000))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -62,7 +62,7 @@ func (r *recordsCall) putRecord(record *history.Record) {
 		r.put(`"userIdentity":{"Type":"Service","PrincipalId":"dynamodb.amazonaws.com"},`)
 	}
 	r.put(`"dynamodb":{"StreamViewType":"`, wire.Stream_View_name[int32(r.from.View)], `","ApproximateCreationDateTime":`)
-	r.out = strconv.AppendUint(r.out, record.TimestampUs/1e6, 10)
+	r.out = strconv.AppendUint(r.out, r.server.backend.Dates().StreamDate(r.table.Meta(), record.TimestampUs)/1e6, 10)
 	r.put(`,"SequenceNumber":"`)
 	r.out = append(r.from.AppendSequence(r.out, record.Position), `",`...)
 

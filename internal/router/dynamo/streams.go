@@ -187,7 +187,7 @@ func (r *recordsCall) answer(limit int) error {
 	if err != nil {
 		return err
 	}
-	r.server.lags.note(r.server.backend.Clock().Now(), r.table.name, page)
+	r.server.lags.note(r.server.backend.Clock().Now(), r.server.backend.Dates(), r.table.name, page)
 	r.putPage(page)
 	return nil
 }

@@ -60,6 +60,7 @@ type Cluster struct {
 	Zones               uint32 // that nodes name
 	PartitionsInOneZone uint32 // with a majority there; counted only among three zones or more
 	ExpiryLateSeconds   uint64 // until an operator vouches for the clocks
+	ClockDisputedMs     int64  // how far the clock that dates writes is ahead of most nodes', if that is too far to follow
 	PartitionsAstray    uint32 // on their way to their cells
 
 	UncomparedPartitions uint32   // that owe a comparison of their replicas
@@ -146,7 +147,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		Tables: s.Tables, Indexes: s.Indexes, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...), InDoubt: s.InDoubt,
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
-		ExpiryLateSeconds: s.ExpiryLateSeconds, Repairs: showRepairs(s.Repairs),
+		ExpiryLateSeconds: s.ExpiryLateSeconds, ClockDisputedMs: s.ClockDisputedMs, Repairs: showRepairs(s.Repairs),
 		Zones: s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
 	}
 	cluster.UncomparedPartitions, cluster.DisputedPartitions, cluster.DisputedTables = s.UncomparedPartitions, s.DisputedPartitions, append([]string{}, s.DisputedTables...)

@@ -186,7 +186,7 @@ func (x *LoadRequest) GetFold() *Fold {
 // A Fold is the changes that are to be made to a base's items as they are loaded.
 type Fold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	AtS   int64                  `protobuf:"varint,1,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"` // those that were committed up to this second
+	AtS   int64                  `protobuf:"varint,1,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"` // those that were committed up to this second of timestamps
 	// Every section has to be read for each call, so one takes all of a partition's segments. These follow the request's own.
 	LaterSegments []*BackupSegment  `protobuf:"bytes,2,rep,name=later_segments,json=laterSegments,proto3" json:"later_segments,omitempty"`
 	Sections      []*ShippedSection `protobuf:"bytes,3,rep,name=sections,proto3" json:"sections,omitempty"` // all that may have changes to those segments' hashes

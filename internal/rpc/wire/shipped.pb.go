@@ -84,7 +84,8 @@ type ShippingManifest struct {
 	Ancestors     []*Ancestor       `protobuf:"bytes,6,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                                                       // whose files it may use, oldest first
 	Discarded     []string          `protobuf:"bytes,7,rep,name=discarded,proto3" json:"discarded,omitempty"`                                                                       // the bases that it no longer needs, and that have yet to be deleted
 	Pruned        map[uint32]uint64 `protobuf:"bytes,8,rep,name=pruned,proto3" json:"pruned,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each shelf of this line: the first round whose files may still be there
-	Clocks        *NodeClocks       `protobuf:"bytes,9,opt,name=clocks,proto3" json:"clocks,omitempty"`                                                                             // as they were last known
+	Clocks        *NodeClocks       `protobuf:"bytes,9,opt,name=clocks,proto3" json:"clocks,omitempty"`                                                                             // only release 0.5 writes them
+	Setting       *ClockSetting     `protobuf:"bytes,1200,opt,name=setting,proto3" json:"setting,omitempty"`                                                                        // the latest of the cluster's clock that the windows have taken account of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,15 +183,22 @@ func (x *ShippingManifest) GetClocks() *NodeClocks {
 	return nil
 }
 
-// NodeClocks are what the nodes' wall clocks showed at one moment. See clock.Poll.Span.
+func (x *ShippingManifest) GetSetting() *ClockSetting {
+	if x != nil {
+		return x.Setting
+	}
+	return nil
+}
+
+// NodeClocks are what the nodes' wall clocks showed at one moment.
 type NodeClocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EarliestUs    uint64                 `protobuf:"varint,1,opt,name=earliest_us,json=earliestUs,proto3" json:"earliest_us,omitempty"`
 	LatestUs      uint64                 `protobuf:"varint,2,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
-	ElapsedMs     uint64                 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // the manifest's, at that moment
-	AgreedMs      int64                  `protobuf:"varint,4,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`    // see clock.Tally.Agreed. It times the stretches in which no control process was elected
-	UntimedMs     uint64                 `protobuf:"varint,5,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"` // the sum of those, which elapsed_ms lacks
-	ResumedMs     uint64                 `protobuf:"varint,6,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumed_ms,omitempty"` // elapsed_ms after the latest of those. Nothing times one in which every machine has rebooted
+	ElapsedMs     uint64                 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	AgreedMs      int64                  `protobuf:"varint,4,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`
+	UntimedMs     uint64                 `protobuf:"varint,5,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"`
+	ResumedMs     uint64                 `protobuf:"varint,6,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,7 +352,7 @@ type ShippedTable struct {
 	Ending     ShippedTable_Ending    `protobuf:"varint,3,opt,name=ending,proto3,enum=heatsink.v1.ShippedTable_Ending" json:"ending,omitempty"`
 	GoneAfterS int64                  `protobuf:"varint,10,opt,name=gone_after_s,json=goneAfterS,proto3" json:"gone_after_s,omitempty"` // if it was deleted: the last second in which it may have existed. Its windows may end long before
 	EndedMs    uint64                 `protobuf:"varint,11,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`            // the manifest's elapsed time when it ended. It stays for its period, so that a restore of all tables knows what it lacks
-	ListedS    int64                  `protobuf:"varint,12,opt,name=listed_s,json=listedS,proto3" json:"listed_s,omitempty"`            // when a manifest first had it, by the nodes' clocks, or zero. Its creation's date goes by control's alone
+	ListedS    int64                  `protobuf:"varint,12,opt,name=listed_s,json=listedS,proto3" json:"listed_s,omitempty"`            // when a manifest first had it, by the cluster's clock, or zero. Its creation's date goes by control's alone
 	// The rest is for whoever ships the next round.
 	Cursors       []*ShippingCursor `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                                // of all hashes, in order, if the last window is open
 	PendingUs     uint64            `protobuf:"varint,5,opt,name=pending_us,json=pendingUs,proto3" json:"pending_us,omitempty"`          // is restorable once a later round has shipped all that the table has
@@ -470,7 +478,7 @@ func (x *ShippedTable) GetBehind() bool {
 	return false
 }
 
-// A RecoveryWindow is a stretch of a table's history without a gap. Its times are commit times, in microseconds since 1970.
+// A RecoveryWindow is a stretch of a table's history without a gap. Its times are commit timestamps.
 type RecoveryWindow struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FromUs     uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`            // its oldest base's; zero until it has one
@@ -482,9 +490,10 @@ type RecoveryWindow struct {
 	Milestone  *StoredPart            `protobuf:"bytes,11,opt,name=milestone,proto3" json:"milestone,omitempty"`                    // the latest whose number is a multiple of 64
 	Began      uint64                 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`                           // the round
 	Misdatings []*Misdating           `protobuf:"bytes,780,rep,name=misdatings,proto3" json:"misdatings,omitempty"`                 // in order, and apart
-	Ahead      *Misdating             `protobuf:"bytes,782,opt,name=ahead,proto3" json:"ahead,omitempty"`                           // while its timestamps lead every clock: from those clocks to its latest_us
+	Ahead      *Misdating             `protobuf:"bytes,782,opt,name=ahead,proto3" json:"ahead,omitempty"`                           // one that goes on until the table's next whole round
 	LatestUs   uint64                 `protobuf:"varint,783,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`    // the latest timestamp that any of its partitions has told of
-	UntimedMs  uint64                 `protobuf:"varint,784,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"` // that of the NodeClocks, when to_us last rose
+	UntimedMs  uint64                 `protobuf:"varint,784,opt,name=untimed_ms,json=untimedMs,proto3" json:"untimed_ms,omitempty"` // only release 0.5 sets it
+	Leads      []*ClockSetting        `protobuf:"bytes,1200,rep,name=leads,proto3" json:"leads,omitempty"`                          // those that date its timestamps, with only from_us and lead_s
 	// For pruning:
 	Oldest        *BaseMark `protobuf:"bytes,6,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Second        *BaseMark `protobuf:"bytes,7,opt,name=second,proto3" json:"second,omitempty"` // absent if it keeps only one
@@ -606,6 +615,13 @@ func (x *RecoveryWindow) GetUntimedMs() uint64 {
 		return x.UntimedMs
 	}
 	return 0
+}
+
+func (x *RecoveryWindow) GetLeads() []*ClockSetting {
+	if x != nil {
+		return x.Leads
+	}
+	return nil
 }
 
 func (x *RecoveryWindow) GetOldest() *BaseMark {
@@ -970,7 +986,7 @@ var File_shipped_proto protoreflect.FileDescriptor
 
 const file_shipped_proto_rawDesc = "" +
 	"\n" +
-	"\rshipped.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\rhistory.proto\x1a\x0eshipping.proto\"\xaf\x03\n" +
+	"\rshipped.proto\x12\vheatsink.v1\x1a\vclock.proto\x1a\rcontrol.proto\x1a\rhistory.proto\x1a\x0eshipping.proto\"\xe5\x03\n" +
 	"\x10ShippingManifest\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -982,7 +998,8 @@ const file_shipped_proto_rawDesc = "" +
 	"\tancestors\x18\x06 \x03(\v2\x15.heatsink.v1.AncestorR\tancestors\x12\x1c\n" +
 	"\tdiscarded\x18\a \x03(\tR\tdiscarded\x12A\n" +
 	"\x06pruned\x18\b \x03(\v2).heatsink.v1.ShippingManifest.PrunedEntryR\x06pruned\x12/\n" +
-	"\x06clocks\x18\t \x01(\v2\x17.heatsink.v1.NodeClocksR\x06clocks\x1a9\n" +
+	"\x06clocks\x18\t \x01(\v2\x17.heatsink.v1.NodeClocksR\x06clocks\x124\n" +
+	"\asetting\x18\xb0\t \x01(\v2\x19.heatsink.v1.ClockSettingR\asetting\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc4\x01\n" +
@@ -1027,7 +1044,7 @@ const file_shipped_proto_rawDesc = "" +
 	"\tNOT_ENDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"TURNED_OFF\x10\x01\x12\v\n" +
-	"\aDELETED\x10\x02\"\xec\x04\n" +
+	"\aDELETED\x10\x02\"\x9e\x05\n" +
 	"\x0eRecoveryWindow\x12\x17\n" +
 	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
 	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\x12+\n" +
@@ -1044,7 +1061,8 @@ const file_shipped_proto_rawDesc = "" +
 	"\x05ahead\x18\x8e\x06 \x01(\v2\x16.heatsink.v1.MisdatingR\x05ahead\x12\x1c\n" +
 	"\tlatest_us\x18\x8f\x06 \x01(\x04R\blatestUs\x12\x1e\n" +
 	"\n" +
-	"untimed_ms\x18\x90\x06 \x01(\x04R\tuntimedMs\x12-\n" +
+	"untimed_ms\x18\x90\x06 \x01(\x04R\tuntimedMs\x120\n" +
+	"\x05leads\x18\xb0\t \x03(\v2\x19.heatsink.v1.ClockSettingR\x05leads\x12-\n" +
 	"\x06oldest\x18\x06 \x01(\v2\x15.heatsink.v1.BaseMarkR\x06oldest\x12-\n" +
 	"\x06second\x18\a \x01(\v2\x15.heatsink.v1.BaseMarkR\x06second\x12-\n" +
 	"\x06newest\x18\b \x01(\v2\x15.heatsink.v1.BaseMarkR\x06newest\x12\x1d\n" +
@@ -1104,46 +1122,49 @@ var file_shipped_proto_goTypes = []any{
 	(*ShippedRows)(nil),      // 10: heatsink.v1.ShippedRows
 	nil,                      // 11: heatsink.v1.ShippingManifest.PrunedEntry
 	nil,                      // 12: heatsink.v1.Ancestor.PrunedEntry
-	(*Table)(nil),            // 13: heatsink.v1.Table
-	(*ShippingCursor)(nil),   // 14: heatsink.v1.ShippingCursor
-	(*StoredPart)(nil),       // 15: heatsink.v1.StoredPart
-	(*Misdating)(nil),        // 16: heatsink.v1.Misdating
-	(*ShippedSection)(nil),   // 17: heatsink.v1.ShippedSection
-	(*Backup)(nil),           // 18: heatsink.v1.Backup
-	(*HistoryRow)(nil),       // 19: heatsink.v1.HistoryRow
+	(*ClockSetting)(nil),     // 13: heatsink.v1.ClockSetting
+	(*Table)(nil),            // 14: heatsink.v1.Table
+	(*ShippingCursor)(nil),   // 15: heatsink.v1.ShippingCursor
+	(*StoredPart)(nil),       // 16: heatsink.v1.StoredPart
+	(*Misdating)(nil),        // 17: heatsink.v1.Misdating
+	(*ShippedSection)(nil),   // 18: heatsink.v1.ShippedSection
+	(*Backup)(nil),           // 19: heatsink.v1.Backup
+	(*HistoryRow)(nil),       // 20: heatsink.v1.HistoryRow
 }
 var file_shipped_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.ShippingManifest.tables:type_name -> heatsink.v1.ShippedTable
 	3,  // 1: heatsink.v1.ShippingManifest.ancestors:type_name -> heatsink.v1.Ancestor
 	11, // 2: heatsink.v1.ShippingManifest.pruned:type_name -> heatsink.v1.ShippingManifest.PrunedEntry
 	2,  // 3: heatsink.v1.ShippingManifest.clocks:type_name -> heatsink.v1.NodeClocks
-	12, // 4: heatsink.v1.Ancestor.pruned:type_name -> heatsink.v1.Ancestor.PrunedEntry
-	13, // 5: heatsink.v1.ShippedTable.table:type_name -> heatsink.v1.Table
-	5,  // 6: heatsink.v1.ShippedTable.windows:type_name -> heatsink.v1.RecoveryWindow
-	0,  // 7: heatsink.v1.ShippedTable.ending:type_name -> heatsink.v1.ShippedTable.Ending
-	14, // 8: heatsink.v1.ShippedTable.cursors:type_name -> heatsink.v1.ShippingCursor
-	15, // 9: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
-	15, // 10: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
-	15, // 11: heatsink.v1.RecoveryWindow.milestone:type_name -> heatsink.v1.StoredPart
-	16, // 12: heatsink.v1.RecoveryWindow.misdatings:type_name -> heatsink.v1.Misdating
-	16, // 13: heatsink.v1.RecoveryWindow.ahead:type_name -> heatsink.v1.Misdating
-	6,  // 14: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
-	6,  // 15: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
-	6,  // 16: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
-	15, // 17: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
-	15, // 18: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
-	17, // 19: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
-	8,  // 20: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
-	15, // 21: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
-	18, // 22: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
-	6,  // 23: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
-	15, // 24: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
-	19, // 25: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 4: heatsink.v1.ShippingManifest.setting:type_name -> heatsink.v1.ClockSetting
+	12, // 5: heatsink.v1.Ancestor.pruned:type_name -> heatsink.v1.Ancestor.PrunedEntry
+	14, // 6: heatsink.v1.ShippedTable.table:type_name -> heatsink.v1.Table
+	5,  // 7: heatsink.v1.ShippedTable.windows:type_name -> heatsink.v1.RecoveryWindow
+	0,  // 8: heatsink.v1.ShippedTable.ending:type_name -> heatsink.v1.ShippedTable.Ending
+	15, // 9: heatsink.v1.ShippedTable.cursors:type_name -> heatsink.v1.ShippingCursor
+	16, // 10: heatsink.v1.RecoveryWindow.last:type_name -> heatsink.v1.StoredPart
+	16, // 11: heatsink.v1.RecoveryWindow.last_base:type_name -> heatsink.v1.StoredPart
+	16, // 12: heatsink.v1.RecoveryWindow.milestone:type_name -> heatsink.v1.StoredPart
+	17, // 13: heatsink.v1.RecoveryWindow.misdatings:type_name -> heatsink.v1.Misdating
+	17, // 14: heatsink.v1.RecoveryWindow.ahead:type_name -> heatsink.v1.Misdating
+	13, // 15: heatsink.v1.RecoveryWindow.leads:type_name -> heatsink.v1.ClockSetting
+	6,  // 16: heatsink.v1.RecoveryWindow.oldest:type_name -> heatsink.v1.BaseMark
+	6,  // 17: heatsink.v1.RecoveryWindow.second:type_name -> heatsink.v1.BaseMark
+	6,  // 18: heatsink.v1.RecoveryWindow.newest:type_name -> heatsink.v1.BaseMark
+	16, // 19: heatsink.v1.ShippedLink.previous:type_name -> heatsink.v1.StoredPart
+	16, // 20: heatsink.v1.ShippedLink.previous_base:type_name -> heatsink.v1.StoredPart
+	18, // 21: heatsink.v1.ShippedLink.sections:type_name -> heatsink.v1.ShippedSection
+	8,  // 22: heatsink.v1.ShippedLink.base:type_name -> heatsink.v1.ShippedBase
+	16, // 23: heatsink.v1.ShippedLink.previous_milestone:type_name -> heatsink.v1.StoredPart
+	19, // 24: heatsink.v1.ShippedBase.backup:type_name -> heatsink.v1.Backup
+	6,  // 25: heatsink.v1.ShippedBase.mark:type_name -> heatsink.v1.BaseMark
+	16, // 26: heatsink.v1.ShippedStretch.last:type_name -> heatsink.v1.StoredPart
+	20, // 27: heatsink.v1.ShippedRows.rows:type_name -> heatsink.v1.HistoryRow
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_shipped_proto_init() }
@@ -1151,6 +1172,7 @@ func file_shipped_proto_init() {
 	if File_shipped_proto != nil {
 		return
 	}
+	file_clock_proto_init()
 	file_control_proto_init()
 	file_history_proto_init()
 	file_shipping_proto_init()

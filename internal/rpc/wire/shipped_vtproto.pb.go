@@ -30,6 +30,7 @@ func (m *ShippingManifest) CloneVT() *ShippingManifest {
 	r.WrittenMs = m.WrittenMs
 	r.ElapsedMs = m.ElapsedMs
 	r.Clocks = m.Clocks.CloneVT()
+	r.Setting = m.Setting.CloneVT()
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*ShippedTable, len(rhs))
 		for k, v := range rhs {
@@ -181,6 +182,13 @@ func (m *RecoveryWindow) CloneVT() *RecoveryWindow {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Misdatings = tmpContainer
+	}
+	if rhs := m.Leads; rhs != nil {
+		tmpContainer := make([]*ClockSetting, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Leads = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -377,6 +385,9 @@ func (this *ShippingManifest) EqualVT(that *ShippingManifest) bool {
 		}
 	}
 	if !this.Clocks.EqualVT(that.Clocks) {
+		return false
+	}
+	if !this.Setting.EqualVT(that.Setting) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -608,6 +619,23 @@ func (this *RecoveryWindow) EqualVT(that *RecoveryWindow) bool {
 	if this.UntimedMs != that.UntimedMs {
 		return false
 	}
+	if len(this.Leads) != len(that.Leads) {
+		return false
+	}
+	for i, vx := range this.Leads {
+		vy := that.Leads[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ClockSetting{}
+			}
+			if q == nil {
+				q = &ClockSetting{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -809,6 +837,18 @@ func (m *ShippingManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Setting != nil {
+		size, err := m.Setting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Clocks != nil {
 		size, err := m.Clocks.MarshalToSizedBufferVT(dAtA[:i])
@@ -1167,6 +1207,20 @@ func (m *RecoveryWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Leads) > 0 {
+		for iNdEx := len(m.Leads) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Leads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4b
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.UntimedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedMs))
@@ -1655,6 +1709,10 @@ func (m *ShippingManifest) SizeVT() (n int) {
 		l = m.Clocks.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Setting != nil {
+		l = m.Setting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1831,6 +1889,12 @@ func (m *RecoveryWindow) SizeVT() (n int) {
 	}
 	if m.UntimedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntimedMs))
+	}
+	if len(m.Leads) > 0 {
+		for _, e := range m.Leads {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2282,6 +2346,42 @@ func (m *ShippingManifest) UnmarshalVT(dAtA []byte) error {
 				m.Clocks = &NodeClocks{}
 			}
 			if err := m.Clocks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Setting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Setting == nil {
+				m.Setting = &ClockSetting{}
+			}
+			if err := m.Setting.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3477,6 +3577,40 @@ func (m *RecoveryWindow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Leads = append(m.Leads, &ClockSetting{})
+			if err := m.Leads[len(m.Leads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

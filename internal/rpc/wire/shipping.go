@@ -9,10 +9,6 @@ import (
 // MaxRecoveryDays is DynamoDB's longest recovery period, and its default.
 const MaxRecoveryDays = 35
 
-// MaxLeadUs is how far timestamps may lead the nodes' clocks before the seconds in between can't be restored.
-// It is above what a leader's own clock may add to a date, and a message's usual delay.
-const MaxLeadUs = 3_000_000
-
 // Range returns the homes that the cursor is for.
 func (c *ShippingCursor) Range() keyspace.Range { return keyspace.Range{First: c.First, Last: c.Last} }
 

@@ -655,10 +655,11 @@ type Shipment struct {
 	CutShort      bool                   `protobuf:"varint,6,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"` // it has filed rows that are not shipped
 	Cursors       []*ShippingCursor      `protobuf:"bytes,7,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	Sections      []*ShippedSection      `protobuf:"bytes,8,rep,name=sections,proto3" json:"sections,omitempty"`
-	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`                         // only if they were asked for, or one is of a later round
-	ClockUs       uint64                 `protobuf:"varint,10,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`    // its latest timestamp
-	LockedUs      uint64                 `protobuf:"varint,11,opt,name=locked_us,json=lockedUs,proto3" json:"locked_us,omitempty"` // the earliest among its locks, or the largest number
-	Misdatings    []*Misdating           `protobuf:"bytes,781,rep,name=misdatings,proto3" json:"misdatings,omitempty"`             // that the partition has seen since its cursors' rounds
+	Marks         []*ShippingState_Mark  `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`                                       // only if they were asked for, or one is of a later round
+	ClockUs       uint64                 `protobuf:"varint,10,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`                  // its latest timestamp
+	LockedUs      uint64                 `protobuf:"varint,11,opt,name=locked_us,json=lockedUs,proto3" json:"locked_us,omitempty"`               // the earliest among its locks, or the largest number
+	Misdatings    []*Misdating           `protobuf:"bytes,781,rep,name=misdatings,proto3" json:"misdatings,omitempty"`                           // that the partition has seen since its cursors' rounds
+	ClockSetting  uint64                 `protobuf:"varint,1200,opt,name=clock_setting,json=clockSetting,proto3" json:"clock_setting,omitempty"` // the number of the latest that its leader knew of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,14 +778,22 @@ func (x *Shipment) GetMisdatings() []*Misdating {
 	return nil
 }
 
-// A Misdating is a span whose writes have timestamps from after its end, since clocks were once ahead. A restore to a time in it would lack them.
+func (x *Shipment) GetClockSetting() uint64 {
+	if x != nil {
+		return x.ClockSetting
+	}
+	return 0
+}
+
+// A Misdating is a span of timestamps that don't tell when their writes were made, so that no restore may end in it.
 type Misdating struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	FromUs uint64                 `protobuf:"varint,1,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
 	ToUs   uint64                 `protobuf:"varint,2,opt,name=to_us,json=toUs,proto3" json:"to_us,omitempty"`
-	// Only in those that a partition has seen:
-	LeadUs        uint64 `protobuf:"varint,3,opt,name=lead_us,json=leadUs,proto3" json:"lead_us,omitempty"` // the most by which its timestamps led its members' clocks
+	// Only in those that a partition has logged:
+	LeadUs        uint64 `protobuf:"varint,3,opt,name=lead_us,json=leadUs,proto3" json:"lead_us,omitempty"` // by how much. Only release 0.5 reads it
 	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`                 // its latest when this was logged
+	Token         uint64 `protobuf:"fixed64,1200,opt,name=token,proto3" json:"token,omitempty"`             // lets its leader withdraw it, with one that has nothing else
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +852,13 @@ func (x *Misdating) GetLeadUs() uint64 {
 func (x *Misdating) GetRound() uint64 {
 	if x != nil {
 		return x.Round
+	}
+	return 0
+}
+
+func (x *Misdating) GetToken() uint64 {
+	if x != nil {
+		return x.Token
 	}
 	return 0
 }
@@ -1036,7 +1052,7 @@ const file_shipping_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x04R\aclockUs\"C\n" +
 	"\fShipResponse\x123\n" +
-	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\xc2\x03\n" +
+	"\tshipments\x18\x01 \x03(\v2\x15.heatsink.v1.ShipmentR\tshipments\"\xe8\x03\n" +
 	"\bShipment\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x16\n" +
@@ -1054,12 +1070,14 @@ const file_shipping_proto_rawDesc = "" +
 	"\tlocked_us\x18\v \x01(\x04R\blockedUs\x127\n" +
 	"\n" +
 	"misdatings\x18\x8d\x06 \x03(\v2\x16.heatsink.v1.MisdatingR\n" +
-	"misdatings\"h\n" +
+	"misdatings\x12$\n" +
+	"\rclock_setting\x18\xb0\t \x01(\x04R\fclockSetting\"\x7f\n" +
 	"\tMisdating\x12\x17\n" +
 	"\afrom_us\x18\x01 \x01(\x04R\x06fromUs\x12\x13\n" +
 	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\x12\x17\n" +
 	"\alead_us\x18\x03 \x01(\x04R\x06leadUs\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\x04R\x05round\"V\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x15\n" +
+	"\x05token\x18\xb0\t \x01(\x06R\x05token\"V\n" +
 	"\x0eShippingRecord\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x04R\bfounding\x12\x14\n" +

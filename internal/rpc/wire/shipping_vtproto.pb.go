@@ -260,6 +260,7 @@ func (m *Shipment) CloneVT() *Shipment {
 	r.CutShort = m.CutShort
 	r.ClockUs = m.ClockUs
 	r.LockedUs = m.LockedUs
+	r.ClockSetting = m.ClockSetting
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*ShippingCursor, len(rhs))
 		for k, v := range rhs {
@@ -308,6 +309,7 @@ func (m *Misdating) CloneVT() *Misdating {
 	r.ToUs = m.ToUs
 	r.LeadUs = m.LeadUs
 	r.Round = m.Round
+	r.Token = m.Token
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -788,6 +790,9 @@ func (this *Shipment) EqualVT(that *Shipment) bool {
 			}
 		}
 	}
+	if this.ClockSetting != that.ClockSetting {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -814,6 +819,9 @@ func (this *Misdating) EqualVT(that *Misdating) bool {
 		return false
 	}
 	if this.Round != that.Round {
+		return false
+	}
+	if this.Token != that.Token {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1469,6 +1477,13 @@ func (m *Shipment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockSetting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockSetting))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Misdatings) > 0 {
 		for iNdEx := len(m.Misdatings) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Misdatings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1604,6 +1619,14 @@ func (m *Misdating) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Token != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Round != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
@@ -1974,6 +1997,9 @@ func (m *Shipment) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ClockSetting != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockSetting))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1995,6 +2021,9 @@ func (m *Misdating) SizeVT() (n int) {
 	}
 	if m.Round != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
+	if m.Token != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3722,6 +3751,25 @@ func (m *Shipment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSetting", wireType)
+			}
+			m.ClockSetting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSetting |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3849,6 +3897,16 @@ func (m *Misdating) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1200:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5682,6 +5740,25 @@ func (m *Shipment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSetting", wireType)
+			}
+			m.ClockSetting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSetting |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5809,6 +5886,16 @@ func (m *Misdating) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1200:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -241,6 +241,7 @@ type Transfer struct {
 	CsvHeader    []string             `protobuf:"bytes,14,rep,name=csv_header,json=csvHeader,proto3" json:"csv_header,omitempty"`
 	// Filled in by control.
 	Id          string          `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`
+	LeadS       int64           `protobuf:"varint,1200,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"` // of an export's timestamps over its times: see ClockSetting
 	TableId     uint64          `protobuf:"fixed64,21,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	Status      Transfer_Status `protobuf:"varint,22,opt,name=status,proto3,enum=heatsink.v1.Transfer_Status" json:"status,omitempty"`
 	StartedMs   int64           `protobuf:"varint,23,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
@@ -391,6 +392,13 @@ func (x *Transfer) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *Transfer) GetLeadS() int64 {
+	if x != nil {
+		return x.LeadS
+	}
+	return 0
 }
 
 func (x *Transfer) GetTableId() uint64 {
@@ -915,7 +923,7 @@ var File_transfer_proto protoreflect.FileDescriptor
 
 const file_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x0etransfer.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x0eshipping.proto\"\x82\b\n" +
+	"\x0etransfer.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x0eshipping.proto\"\x9a\b\n" +
 	"\bTransfer\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Transfer.KindR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1b\n" +
@@ -934,7 +942,8 @@ const file_transfer_proto_rawDesc = "" +
 	"\rcsv_delimiter\x18\r \x01(\tR\fcsvDelimiter\x12\x1d\n" +
 	"\n" +
 	"csv_header\x18\x0e \x03(\tR\tcsvHeader\x12\x0e\n" +
-	"\x02id\x18\x14 \x01(\tR\x02id\x12\x19\n" +
+	"\x02id\x18\x14 \x01(\tR\x02id\x12\x16\n" +
+	"\x06lead_s\x18\xb0\t \x01(\x03R\x05leadS\x12\x19\n" +
 	"\btable_id\x18\x15 \x01(\x06R\atableId\x124\n" +
 	"\x06status\x18\x16 \x01(\x0e2\x1c.heatsink.v1.Transfer.StatusR\x06status\x12\x1d\n" +
 	"\n" +

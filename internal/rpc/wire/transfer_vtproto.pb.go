@@ -38,6 +38,7 @@ func (m *Transfer) CloneVT() *Transfer {
 	r.Compression = m.Compression
 	r.CsvDelimiter = m.CsvDelimiter
 	r.Id = m.Id
+	r.LeadS = m.LeadS
 	r.TableId = m.TableId
 	r.Status = m.Status
 	r.StartedMs = m.StartedMs
@@ -317,6 +318,9 @@ func (this *Transfer) EqualVT(that *Transfer) bool {
 	if this.Round != that.Round {
 		return false
 	}
+	if this.LeadS != that.LeadS {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -581,6 +585,13 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeadS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadS))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Round != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
@@ -1274,6 +1285,9 @@ func (m *Transfer) SizeVT() (n int) {
 	}
 	if m.Round != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
+	if m.LeadS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2111,6 +2125,25 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadS", wireType)
+			}
+			m.LeadS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,11 +6,12 @@
 // most agree on, and each process checks its own [Clock] against that. Between checks,
 // and for as long as control is down, the monotonic clock shows up any jump.
 //
-// Time to live deletes by a more cautious date: see passed.go.
+// Time to live deletes by a more cautious date: see passed.go. Writes are dated by package clusterclock.
 package clock
 
 import (
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,8 @@ import (
 // any message takes, and far less than signatures and UUIDv7s allow.
 const tolerance = time.Minute
 
-func agree(a, b time.Time) bool { return a.Sub(b).Abs() <= tolerance }
+// Agree reports whether two dates are that close.
+func Agree(a, b time.Time) bool { return a.Sub(b).Abs() <= tolerance }
 
 // An Instant is what this machine's two clocks showed at one moment.
 type Instant struct {
@@ -44,14 +46,26 @@ func Uptime() time.Duration {
 	return time.Duration(t.Nano())
 }
 
+// UptimeAt returns what [Uptime] showed at a reading of an Instant's monotonic clock. It takes the closest of a few tries, since a pause may part the two.
+func UptimeAt(mono time.Duration) (uptime time.Duration) {
+	closest := time.Duration(math.MaxInt64)
+	for range 4 {
+		before, reading, after := Now().Mono, Uptime(), Now().Mono
+		if after-before < closest {
+			closest, uptime = after-before, reading+mono-(before+after)/2
+		}
+	}
+	return uptime
+}
+
 // jumpedSince reports whether the two clocks have moved by different amounts. Either the wall
 // clock was set, or the machine slept, which stops the other. Only an outsider can say which.
 func (i Instant) jumpedSince(earlier Instant) bool {
-	return !agree(i.Wall, earlier.Wall.Add(i.Mono-earlier.Mono))
+	return !Agree(i.Wall, earlier.Wall.Add(i.Mono-earlier.Mono))
 }
 
 // shows reports whether the wall clock agrees with a date in Unix milliseconds. Zero is none.
-func (i Instant) shows(ms int64) bool { return ms != 0 && agree(i.Wall, time.UnixMilli(ms)) }
+func (i Instant) shows(ms int64) bool { return ms != 0 && Agree(i.Wall, time.UnixMilli(ms)) }
 
 // longAfter counts a jump as a long time, because the machine may have slept.
 func (i Instant) longAfter(earlier Instant, long time.Duration) bool {
@@ -90,7 +104,7 @@ type check struct {
 // that was wrong has been set to what the cluster then said: it is the cluster that has moved since.
 func (c *check) blames(now Instant) bool {
 	if c.ownIsWrong {
-		return !agree(now.Wall, c.carriedTo(now))
+		return !Agree(now.Wall, c.carriedTo(now))
 	}
 	return now.jumpedSince(c.heard)
 }
@@ -105,7 +119,7 @@ func (c *Clock) Hear(asked, now Instant, clusterMs, agreedMs int64) {
 	}
 	next, last := &check{sample: sample{time.UnixMilli(clusterMs), now}}, c.last.Load()
 	wasWrong := last != nil && last.ownIsWrong
-	next.ownIsWrong = !agree(now.Wall, next.said) && !now.shows(agreedMs) && (last == nil || last.blames(now))
+	next.ownIsWrong = !Agree(now.Wall, next.said) && !now.shows(agreedMs) && (last == nil || last.blames(now))
 	c.last.Store(next)
 	if next.ownIsWrong && !wasWrong {
 		slog.Warn("this machine's clock is wrong; going by the cluster's", "ahead_by", now.Wall.Sub(next.said).Round(time.Second))

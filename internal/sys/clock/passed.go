@@ -51,7 +51,7 @@ func (s *Steady) Hear(now Instant, witnessMs int64) {
 	// Nor is a change of mind by one that has agreed: the wrong time may just have reached it first.
 	if s.follow(now); witnessMs != 0 && (s.witness == nil || !s.confirmed && !s.jumped(now)) {
 		s.witness = &sample{time.UnixMilli(witnessMs), now}
-		s.confirmed = agree(s.witness.said, s.own.carriedTo(now))
+		s.confirmed = Agree(s.witness.said, s.own.carriedTo(now))
 	}
 }
 
@@ -117,7 +117,7 @@ func (t *Tally) Trust(now Instant, date time.Time) error {
 		return ErrTooFewVotes
 	}
 	byNodes, byRouters := t.byNodes.carriedTo(now), t.byRouters.carriedTo(now)
-	if !agree(date, byNodes) || !agree(date, byRouters) {
+	if !Agree(date, byNodes) || !Agree(date, byRouters) {
 		return fmt.Errorf("that date is %v ahead of the nodes', and %v ahead of the routers'. Set whichever clocks are wrong, and restart, "+
 			"one at a time, the processes whose clocks were set or slept while they ran", date.Sub(byNodes).Round(time.Second), date.Sub(byRouters).Round(time.Second))
 	}
@@ -184,7 +184,7 @@ func (t *Tally) countMemories(now Instant) {
 	if t.agreed == nil {
 		if t.beforeRebootMs != 0 { // by now any process that lived through it has been heard
 			t.agreed = &sample{time.UnixMilli(min(t.beforeRebootMs, both[1].UnixMilli())), now}
-		} else if agree(both[0], both[1]) { // the later, or a clock that started a little slow could never be put right
+		} else if Agree(both[0], both[1]) { // the later, or a clock that started a little slow could never be put right
 			t.agreed = &sample{both[1], now}
 		}
 	} else if lead := both[0].Sub(t.agreed.carriedTo(now)); 0 < lead && lead < largestCatchUp {

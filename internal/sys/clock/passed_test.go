@@ -333,7 +333,7 @@ func TestARouterAcceptsNoOldDateAfterAllMachinesWereFrozen(t *testing.T) {
 	f.restartAll(month)
 	r := f.routers[0]
 	now := f.now(r)
-	if date := r.date.Read(now); !agree(date.Best, now.Wall) || !agree(date.Other, now.Wall) {
+	if date := r.date.Read(now); !Agree(date.Best, now.Wall) || !Agree(date.Other, now.Wall) {
 		t.Errorf("it accepts signatures that are %v and %v old", now.Wall.Sub(date.Best), now.Wall.Sub(date.Other))
 	}
 }
@@ -350,7 +350,7 @@ func TestARouterKnowsTheDateAfterEveryMembersClockHasSteppedBack(t *testing.T) {
 	}
 	f.run()
 	r := f.routers[0]
-	if date := r.date.Read(f.now(r)); !agree(date.Best, f.truth()) && !agree(date.Other, f.truth()) {
+	if date := r.date.Read(f.now(r)); !Agree(date.Best, f.truth()) && !Agree(date.Other, f.truth()) {
 		t.Errorf("its dates are off by %v and %v", date.Best.Sub(f.truth()), date.Other.Sub(f.truth()))
 	}
 }
@@ -364,7 +364,7 @@ func TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead(t *testing
 	f.run()
 	f.restartAll(month)
 	r := f.routers[0]
-	if date := r.date.Read(f.now(r)); !agree(date.Best, f.truth()) && !agree(date.Other, f.truth()) {
+	if date := r.date.Read(f.now(r)); !Agree(date.Best, f.truth()) && !Agree(date.Other, f.truth()) {
 		remembered := time.UnixMilli(r.agreed.Ms(f.now(r)))
 		t.Errorf("its dates are off by %v and %v, and the one that it was handed by %v", date.Best.Sub(f.truth()), date.Other.Sub(f.truth()), remembered.Sub(f.truth()))
 	}

@@ -21,65 +21,12 @@ type Poll struct {
 	Voters int
 
 	votes  ballots
-	firm   map[string]firmVote
 	result *sample // of the latest count, if that found a majority
 	own    Clock   // this machine's, checked against the results
 }
 
 // Vote takes what a node's wall clock says, in Unix milliseconds. Zero abstains.
-func (p *Poll) Vote(now Instant, node string, wallMs int64) {
-	if p.votes.cast(now, node, wallMs); wallMs == 0 {
-		return
-	}
-	if p.firm == nil {
-		p.firm = map[string]firmVote{}
-	}
-	vote, last := sample{time.UnixMilli(wallMs), now}, p.firm[node]
-	if last.said.IsZero() {
-		last = firmVote{sample: vote, first: now.Mono, latest: now.Mono}
-	}
-	fall, silence := last.carriedTo(now).Sub(vote.said), now.Mono-last.latest
-	if fell := fall > smallestJump; fell && (last.fellAt == nil || fall < silence) {
-		last.fellAt = &now
-	} else if !fell || now.Mono-last.fellAt.Mono >= smallestJump/2 {
-		last.sample, last.fellAt = vote, nil
-	}
-	last.latest, last.counts = now.Mono, last.counts || now.Mono-last.first >= smallestJump/2 && silence < 2*smallestJump
-	p.firm[node] = last
-}
-
-// A firmVote falls only once a later vote bears that out. One that has lain unread, as through a pause, looks like a clock that was put back.
-// So one that ends a silence longer than its fall bears nothing out.
-type firmVote struct {
-	sample
-	fellAt        *Instant
-	first, latest time.Duration // when its node voted
-	counts        bool          // the first may have lain unread too, so a later one must have come without a silence
-}
-
-// Span returns the earliest and the latest date that a majority of any three nodes can show: it leaves out the one furthest on either side.
-// The nodes needn't agree, but most must have been heard. Two of three that disagree aren't enough:
-// either may be the one wrong clock, and the span would seem to fall when the third was heard.
-func (p *Poll) Span(now Instant) (earliest, latest time.Time, known bool) {
-	p.votes.dates(now)
-	var dates []time.Time
-	for node, vote := range p.firm {
-		if _, live := p.votes[node]; live && vote.counts {
-			dates = append(dates, vote.carriedTo(now))
-		} else if now.Mono-vote.heard.Mono > time.Hour {
-			delete(p.firm, node)
-		}
-	}
-	if len(dates) <= p.Voters/2 {
-		return earliest, latest, false
-	}
-	if slices.SortFunc(dates, time.Time.Compare); len(dates) >= 3 {
-		dates = dates[1 : len(dates)-1]
-	} else if len(dates) < p.Voters && dates[len(dates)-1].Sub(dates[0]) > smallestJump {
-		return earliest, latest, false
-	}
-	return dates[0], dates[len(dates)-1], true
-}
+func (p *Poll) Vote(now Instant, node string, wallMs int64) { p.votes.cast(now, node, wallMs) }
 
 // Result returns the cluster's time in Unix milliseconds, or zero unless at least
 // two nodes, and more than half of all, have lately agreed on it.
@@ -112,7 +59,7 @@ func (p *Poll) count(now Instant) *sample {
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	median := times[len(times)/2]
-	if near := slices.DeleteFunc(times, func(t time.Time) bool { return !agree(t, median) }); len(near) < majority {
+	if near := slices.DeleteFunc(times, func(t time.Time) bool { return !Agree(t, median) }); len(near) < majority {
 		return nil
 	}
 	return &sample{median, now}

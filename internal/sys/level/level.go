@@ -69,6 +69,7 @@ const (
 	HotKeysCosts Level = 6 // a hot key's index entries, and its transactions' other items, rank as it does
 
 	// Clocks.
+	ClockSettings Level = 6 // an operator can set the cluster's clock, and a leader can withdraw a misdating
 
 	// Backups and restores.
 
@@ -166,6 +167,9 @@ var introduced = map[Level][]string{
 		"FeedPart.of_hot_keys", "Step.of_hot_key",
 
 		// Clocks.
+		"ShippingManifest.setting", "RecoveryWindow.leads", "RestorePoint.lead_s", "Transfer.lead_s", "Misdating.token", "Table.clock_setting",
+		// These need no gate: nothing of them is stored where release 0.5 reads it, and that does without them.
+		"Ping.clock_us", "Ping.clock_setting", "NodeReport.clock", "NodeReportAck.clock", "Changes.clock", "Shipment.clock_setting", "ClusterStatus.clock_disputed_ms",
 
 		// Backups and restores.
 		// Which cluster is meant. These need no gate: the catalog has nothing of them, and release 0.5 does without.
