@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 )
 
@@ -42,7 +41,7 @@ func checkCopies(r *Record, pasts map[string]past, v Verdicts) {
 			held[c.Span], lacked[c.Span] = map[string]string{}, map[string]string{}
 		}
 		for place, steps := range p.steps {
-			least, most := r.bounds(steps, c.Span)
+			least, most := bounds(steps, c.Span)
 			counts := p.matches(place, least, most, items[place])
 			if !v.expect(promise, len(counts) > 0, "%v has %v as %+v, and not after %d to %d of its %d changes: %v", c, place, items[place].Item, least, most, len(steps), around{steps, least, most}) {
 				continue
@@ -64,18 +63,14 @@ func checkCopies(r *Record, pasts map[string]past, v Verdicts) {
 }
 
 // bounds returns how many of an item's changes a copy must hold, and how many it may: those answered before
-// its time, and none sent after. A write that was made while a clock was wrong, or in the 4 s more that
-// docs/recovery.md allows, may be of any second. That is no excuse for an export that names none.
-func (r *Record) bounds(steps []step, at Span) (least, most int) {
-	skewed := func(span Span) bool {
-		return slices.ContainsFunc(r.Skews, Span{max(span.Start, 0) - 4*time.Second, span.End}.overlaps)
-	}
+// its time, and none sent after, whatever the wall clocks showed.
+func bounds(steps []step, at Span) (least, most int) {
 	most = len(steps)
 	for i, s := range steps {
 		switch span := s.span(); {
-		case span.End < at.Start && (at.Start < at.End || !skewed(span)):
+		case span.End < at.Start:
 			least = i + 1
-		case span.Start >= at.End+time.Millisecond && !skewed(span): // writes are dated in whole milliseconds
+		case span.Start >= at.End+time.Millisecond: // a node's copy of the cluster's clock may be late by a message's delay
 			most = min(most, i)
 		}
 	}
@@ -95,8 +90,8 @@ func (p past) matches(place Place, least, most int, state Image) (counts []int) 
 // checkIncrement checks that each line has its item's states at the two times, and that an item with none can have been the same at both.
 func (r *Record) checkIncrement(c *Copy, p past, lines map[Place]Change, v Verdicts) {
 	for place, steps := range p.steps {
-		leastBefore, mostBefore := r.bounds(steps, Span{c.From, c.From})
-		least, most := r.bounds(steps, c.Span)
+		leastBefore, mostBefore := bounds(steps, Span{c.From, c.From})
+		least, most := bounds(steps, c.Span)
 		line, listed := lines[place]
 		sound := false
 		for count := leastBefore; count <= mostBefore && !sound; count++ {

@@ -145,10 +145,8 @@ func TestEachCheckOfStreamsAndCopiesCanFail(t *testing.T) {
 		{135, "an export lacks an item", "must hold", func(s *chronicle) { s.export.Items = s.export.Items[:1] }},
 		{135, "an export has one twice", "twice: true", func(s *chronicle) { s.export.Items = append(s.export.Items, s.export.Items[0]) }},
 		{135, "an export differs from its second's restore", "another copy", func(s *chronicle) { s.export.Items[0].New = state("first", 1) }},
-		{135, "wrong clocks are no excuse for an export that names no time", "must hold", func(s *chronicle) {
-			s.Skews, s.export.Span, s.export.Items = []Span{at(0, 9)}, at(4, 5), nil
-		}},
-		{129, "nor for a write that came 5 s after them", "must hold add second", func(s *chronicle) { s.Skews, s.restore.Span = []Span{at(0, 1)}, at(6.5, 6.5) }},
+		{135, "an export that names no time lacks an earlier write", "must hold", func(s *chronicle) { s.export.Span, s.export.Items = at(4, 5), nil }},
+		{129, "a restore lacks the last write before it", "must hold add second", func(s *chronicle) { s.restore.Span = at(6.5, 6.5) }},
 		{136, "a change is left out", "listed: false", func(s *chronicle) { s.incremental.Items = nil }},
 		{136, "an old image is of another time", "listed: true", func(s *chronicle) { s.incremental.Items[0].Old = state("trade", 2) }},
 		{136, "an item that came and went has a line", "twice: false", func(s *chronicle) { s.incremental.Items = append(s.incremental.Items, Change{Place: note}) }},

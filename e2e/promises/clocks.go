@@ -57,18 +57,6 @@ func shiftClock(bin string, process *os.Process, ahead time.Duration) {
 // setClocks holds for the members' later starts too.
 func (r *Run) setClocks(ahead time.Duration, members ...*Member) {
 	defer r.out(fmt.Sprint("clocks are set ahead by ", ahead), members...)()
-	r.mu.Lock()
-	r.record.Skews = append(r.record.Skews, Span{r.now(), never})
-	r.mu.Unlock()
-	defer func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if !slices.ContainsFunc(r.members(), func(m *Member) bool { return m.ahead != 0 }) {
-			for i, skew := range r.record.Skews {
-				r.record.Skews[i].End = min(skew.End, r.now())
-			}
-		}
-	}()
 	each(members, func(m *Member) {
 		m.ahead = ahead
 		shiftClock(r.bin, m.process, ahead)

@@ -80,13 +80,6 @@ func (r *Run) awaitRestorable(tables ...string) (second int64) {
 	return second
 }
 
-// inGap reports whether a call named a time that can't be restored. Only wrong clocks may leave such a time inside a window here.
-func (r *Run) inGap(a answer) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.record.Skews) > 0 && (a.is("InvalidRestoreTimeException") || a.is("InvalidExportTimeException"))
-}
-
 // readCopy records and deletes a table that has been made from another.
 func (r *Run) readCopy(name string, c *Copy) {
 	var whole bool
@@ -100,7 +93,7 @@ func (r *Run) readCopy(name string, c *Copy) {
 func (r *Run) restoreTo(table string, second int64) {
 	name := fmt.Sprint(table, "-at-", r.serial.Add(1))
 	a, doubt := r.admin("RestoreTableToPointInTime", object{"SourceTableName": table, "TargetTableName": name, "RestoreDateTime": float64(second) + 0.9}, nil)
-	if r.inGap(a) || !r.judge(131, a.Outcome == Done || doubt && a.is("TableAlreadyExistsException"), "a restore of %s to %v: %s %s", table, r.instant(second), a.Outcome, a.Reason) || !r.awaitStatus(131, name, "ACTIVE") {
+	if !r.judge(131, a.Outcome == Done || doubt && a.is("TableAlreadyExistsException"), "a restore of %s to %v: %s %s", table, r.instant(second), a.Outcome, a.Reason) || !r.awaitStatus(131, name, "ACTIVE") {
 		return
 	}
 	r.readCopy(name, &Copy{Span: r.instant(second), Kind: Restored, Table: table})
@@ -118,7 +111,7 @@ func (r *Run) transfer(promise int, name string, body object) (t transfer, compl
 	var reply struct{ ExportDescription, ImportTableDescription *transfer }
 	reply.ExportDescription, reply.ImportTableDescription = &t, &t
 	body["ClientToken"] = fmt.Sprint("transfer-", r.serial.Add(1))
-	if a, _ := r.admin(name, body, &reply); r.inGap(a) || !r.judge(promise, a.Outcome == Done, "%s %v: %s %s", name, body, a.Outcome, a.Reason) {
+	if a, _ := r.admin(name, body, &reply); !r.judge(promise, a.Outcome == Done, "%s %v: %s %s", name, body, a.Outcome, a.Reason) {
 		return t, false
 	}
 	r.await(4*time.Minute, func() bool {
