@@ -91,6 +91,7 @@ wrong answers don't suffer from that. Latencies do.
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
 - [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on
+- [one-clock-for-writes](one-clock-for-writes.md): no wall clock moves a timestamp, the date is an offset, and seconds that nobody timed are refused
 - [refilling](refilling.md): what really limited a refill, and why a follower may send a snapshot
 - [repair-deadlines](repair-deadlines.md): how long to wait for a node, how fast to rebuild it, and how far to fill disks
 - [cheaper-repairs](cheaper-repairs.md): a snapshot is written once, a backfill takes long steps, and a backup of all tables keeps the nodes busy

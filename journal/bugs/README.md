@@ -477,11 +477,18 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D860](d860-an-export-goes-by-controls-clock.md) | an export without a time lacked acknowledged writes if a clock was wrong | fixed |
 | [D861](d861-one-fast-clock-stops-recovery.md) | one machine's fast clock stopped recovery and exports | fixed |
 | [D890 to D892](d890-a-cutover-trusts-a-stale-checkpoint.md) | a cutover vouched for tables that lacked writes, and a restore forgot its date | fixed |
-| [D880](d880-no-restorable-time-until-a-lead-has-passed.md) | after clocks were ahead, a table has no new restorable time until the lead has passed | open |
+| [D880](d880-no-restorable-time-until-a-lead-has-passed.md) | after clocks were ahead, a table has no new restorable time until the lead has passed | fixed |
 | [D881](d881-a-lead-that-nobody-saw-end.md) | if clocks were ahead just before a power cut, restores to the outage lacked writes | fixed |
 | [D882](d882-restore-all-leaves-out-a-table.md) | `restore-all` succeeded without a table that was deleted only later | fixed |
 | [D940](d940-restore-all-forgets-a-table-without-a-base.md) | `restore-all` said nothing of a table that ended before its first base, or whose creation was misdated | fixed |
-| [D883](d883-right-clocks-refuse-seconds.md) | with right clocks, seconds were refused in which control had not heard the nodes promptly | open in part |
+| [D883](d883-right-clocks-refuse-seconds.md) | with right clocks, seconds were refused in which control had not heard the nodes promptly | fixed |
+| [D1016](d1016-two-slow-clocks-hide-a-lead.md) | a restore lacked 12 s of writes, since two slow clocks elsewhere excused a jump | fixed |
+| [D1017](d1017-a-jump-refuses-all-earlier-history.md) | a jump of 8 s made a table's earlier history unrestorable for good | fixed |
+| [D1018](d1018-one-fast-leader-hides-a-second.md) | one clock that was 1 s fast made a restore lack a second of writes | fixed |
+| [D1019](d1019-a-small-correction-hides-writes.md) | after clocks were put back by 2 s, a restore lacked writes | fixed |
+| [D1020](d1020-a-lead-that-nobody-saw-end.md) | after fast clocks and a stop of all processes, a restore lacked 15 s of writes | fixed |
+| [H1002](h1002-two-fast-clocks-stop-recovery.md) | two clocks that were fast for 5 s stopped recovery for a day | fixed |
+| [H1200](h1200-a-guess-that-was-ahead.md) | a leader's guess from fast clocks stops its table's recovery until that time has come | open |
 
 **Found in 0.5: large and slow stores, and what a restore reports**
 

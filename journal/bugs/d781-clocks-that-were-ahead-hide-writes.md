@@ -63,3 +63,5 @@ Slow clocks must not begin one, or new writes would be given seconds that have p
 A review took it out, since it gave wrong answers while every clock was right, where there had been refusals. A restore to every other second lacked a second of writes. And after a lead of a day, a table that was made later had a stream record dated 86,396 s ahead, against 0 s without the smear. Both could be mended, by turning timestamps into dates as rows are shipped and read. But a stream's records from before and after a smear would need different rules, and none of it had met faults, splits or the simulation.
 
 **Tests.** `control/backups/shipping_clocks_test.go` writes once a second through stories of wrong clocks, and judges every second that is offered. `TestAPartitionKeepsEachLeadOfItsTimestampsUntilAManifestHasIt` has the partition's part. The script now has a lead of 12 s and a window that ends. Both gave wrong restores before the second fix. The simulation has the partitions' part, but gives control no clocks.
+
+These detectors, and their tests, have since given way to [one clock for writes](../one-clock-for-writes.md).

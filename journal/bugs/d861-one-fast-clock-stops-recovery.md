@@ -22,8 +22,10 @@ But that code can only lower a write's date, and control cuts a partition's note
 
 Control leaves out the furthest clock on either side, but only if it has heard three. A newly elected process took two of three nodes for enough. If one was the wrong one, the span ended at its date, and seemed to fall by the whole error when the third was heard. Nodes' reports had just been [spread over the second](../busy-control.md), which probably made that moment common.
 
-Two of three that disagree now give no span, as if most were unheard. At worst that costs [the seconds until the third is heard](d883-right-clocks-refuse-seconds.md#what-is-open), which is all of a node's outage if the other two clocks stay over a second apart.
+Two of three that disagree now give no span, as if most were unheard. At worst that costs [the seconds until the third is heard](d883-right-clocks-refuse-seconds.md#what-was-left), which is all of a node's outage if the other two clocks stay over a second apart.
 
 Seven runs of `tx-clocks` then held, with seeds 1 to 7. In one, exports waited out 50 s. The scenario had put one node's clock back by that much, and another's ahead 0.2 s later, so most clocks seemed fast for a moment. The cause was found by reading, and not in a failed run's records.
 
 **Test.** `TestOneWrongClockOfThreeIsNoPartOfTheSpanWhileTheThirdIsUnheard`.
+
+These detectors, and their tests, have since given way to [one clock for writes](../one-clock-for-writes.md).

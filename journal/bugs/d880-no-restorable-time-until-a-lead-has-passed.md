@@ -6,4 +6,6 @@ A table that is restored from a backup starts with new timestamps. On real proce
 
 [A smear](d781-clocks-that-were-ahead-hide-writes.md#restorable-again) ended the wait, and was taken out.
 
-**Test.** `TestSecondsAreRestorableSoonAfterALargeLead` is marked.
+**Fix.** All of that was release 0.5. Wall clocks no longer move timestamps, and if the cluster's clock started ahead, `trust-clocks` gives timestamps a lead over their dates: see [one clock for writes](../one-clock-for-writes.md). A table still waits out a lead that 0.5 gave it, or [that a leader guessed](h1200-a-guess-that-was-ahead.md).
+
+**Test.** `TestSecondsAreRestorableSoonAfterALargeLead`.

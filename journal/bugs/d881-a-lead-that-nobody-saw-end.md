@@ -17,3 +17,5 @@ There were two causes.
 **What no process can see.** If one starts with its clock ahead, it sees no leap. And if clocks stay ahead for rounds, until a power cut that outlasts the lead, they are never seen to be wrong. Writes then keep the dates that those clocks gave them.
 
 **Tests.** `TestNoWriteIsDatedBeyondALeapOfTheClocksUntilTheLogHasThat`, `TestNeitherLateReportsNorOneWrongClockPassForALeap`, a story in `TestNoLeadOfTheClocksMakesARestoreWrong`, and the script.
+
+These detectors, and their tests, have since given way to [one clock for writes](../one-clock-for-writes.md).

@@ -6,6 +6,8 @@
 - A new leader believed each node's first report, which may have lain unread too. It now waits for a second.
 - A round that ends while most nodes' clocks are unknown still learns of timestamps. [The next reading](d781-clocks-that-were-ahead-hide-writes.md) compares those with the clocks from before, and takes them for a lead. A round now waits up to 3 s for the clocks.
 
-## What is open
+## What was left
 
 The last of those still happens after a longer silence, and costs the seconds from the last reading to that round. Carrying the old reading forward would end it, but would miss a fall of the clocks in that time, in a window that has ended.
+
+It ended with [one clock for writes](../one-clock-for-writes.md), since a round no longer needs the nodes' clocks. **Test.** `TestNoSecondIsRefusedThoughMostNodesGoUnheardForARound`.
