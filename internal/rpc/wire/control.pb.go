@@ -481,9 +481,10 @@ type Table struct {
 	Id                   uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
 	Seed                 []byte        `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
 	Status               Table_Status  `protobuf:"varint,10,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
-	Closing              bool          `protobuf:"varint,72,opt,name=closing,proto3" json:"closing,omitempty"`                         // it is DELETING, and its partitions are only closed to writes, until its history has been shipped
-	CreatedMs            int64         `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
-	ReadBudget           uint64        `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
+	Closing              bool          `protobuf:"varint,72,opt,name=closing,proto3" json:"closing,omitempty"`                                 // it is DELETING, and its partitions are only closed to writes, until its history has been shipped
+	CreatedMs            int64         `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`            // since 1970
+	ClockSetting         uint64        `protobuf:"varint,1200,opt,name=clock_setting,json=clockSetting,proto3" json:"clock_setting,omitempty"` // the number of the latest ClockSetting then
+	ReadBudget           uint64        `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"`         // in force, in units a second
 	WriteBudget          uint64        `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
 	Warming              bool          `protobuf:"varint,110,opt,name=warming,proto3" json:"warming,omitempty"` // only from DescribeTable: its partitions are still being split or spread for its billing
 	Bytes                int64         `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`      // as last reported, with its indexes' entries
@@ -667,6 +668,13 @@ func (x *Table) GetClosing() bool {
 func (x *Table) GetCreatedMs() int64 {
 	if x != nil {
 		return x.CreatedMs
+	}
+	return 0
+}
+
+func (x *Table) GetClockSetting() uint64 {
+	if x != nil {
+		return x.ClockSetting
 	}
 	return 0
 }
@@ -2469,6 +2477,7 @@ type Changes struct {
 	NodesDigest    uint64         `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`
 	NodesReachedMs int64          `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"` // the steady date that most nodes have reached, or zero
 	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
+	Clock          *ClockRecord   `protobuf:"bytes,1200,opt,name=clock,proto3" json:"clock,omitempty"`                                          // missing until control has heard from nodes
 	// Drawn at each founding of the catalog, which may have been on an old copy. Cursors and keys of another count for nothing.
 	Founding      uint64 `protobuf:"fixed64,46,opt,name=founding,proto3" json:"founding,omitempty"`
 	Level         uint32 `protobuf:"varint,370,opt,name=level,proto3" json:"level,omitempty"`      // the cluster's
@@ -2568,6 +2577,13 @@ func (x *Changes) GetAgreedMs() int64 {
 		return x.AgreedMs
 	}
 	return 0
+}
+
+func (x *Changes) GetClock() *ClockRecord {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
 }
 
 func (x *Changes) GetFounding() uint64 {
@@ -3192,6 +3208,7 @@ type RestorePoint struct {
 	// The ShippedStretch that has the changes since the base.
 	LastLink      *StoredPart `protobuf:"bytes,6,opt,name=last_link,json=lastLink,proto3" json:"last_link,omitempty"`
 	AfterLink     uint64      `protobuf:"varint,7,opt,name=after_link,json=afterLink,proto3" json:"after_link,omitempty"`
+	LeadS         int64       `protobuf:"varint,1200,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"` // of its timestamps over at_s: see ClockSetting
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3271,6 +3288,13 @@ func (x *RestorePoint) GetLastLink() *StoredPart {
 func (x *RestorePoint) GetAfterLink() uint64 {
 	if x != nil {
 		return x.AfterLink
+	}
+	return 0
+}
+
+func (x *RestorePoint) GetLeadS() int64 {
+	if x != nil {
+		return x.LeadS
 	}
 	return 0
 }
@@ -4141,6 +4165,7 @@ type ClusterStatus struct {
 	UnavailableTables    uint32                 `protobuf:"varint,92,opt,name=unavailable_tables,json=unavailableTables,proto3" json:"unavailable_tables,omitempty"`
 	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"`                       // that are available, but have had requests refused
 	ExpiryLateSeconds    uint64                 `protobuf:"varint,80,opt,name=expiry_late_seconds,json=expiryLateSeconds,proto3" json:"expiry_late_seconds,omitempty"`         // see clock.Tally.Lateness
+	ClockDisputedMs      int64                  `protobuf:"varint,1200,opt,name=clock_disputed_ms,json=clockDisputedMs,proto3" json:"clock_disputed_ms,omitempty"`             // see clusterclock.Reading
 	Zones                uint32                 `protobuf:"varint,94,opt,name=zones,proto3" json:"zones,omitempty"`                                                            // that nodes name
 	PartitionsInOneZone  uint32                 `protobuf:"varint,95,opt,name=partitions_in_one_zone,json=partitionsInOneZone,proto3" json:"partitions_in_one_zone,omitempty"` // with a majority there, though there are zones enough
 	BackupsHeldUp        []string               `protobuf:"bytes,96,rep,name=backups_held_up,json=backupsHeldUp,proto3" json:"backups_held_up,omitempty"`                      // for each job on a backup that is failing: which it is, and why
@@ -4321,6 +4346,13 @@ func (x *ClusterStatus) GetRefusedTables() uint32 {
 func (x *ClusterStatus) GetExpiryLateSeconds() uint64 {
 	if x != nil {
 		return x.ExpiryLateSeconds
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetClockDisputedMs() int64 {
+	if x != nil {
+		return x.ClockDisputedMs
 	}
 	return 0
 }
@@ -5060,7 +5092,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
+	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vclock.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
 	"node.proto\x1a\rrequest.proto\x1a\x0eshipping.proto\x1a\fstream.proto\x1a\rtraffic.proto\x1a\x0etransfer.proto\x1a\vusage.proto\"\xf3\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -5074,7 +5106,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xa0\r\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xc6\r\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -5097,7 +5129,8 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\x0e2\x19.heatsink.v1.Table.StatusR\x06status\x12\x18\n" +
 	"\aclosing\x18H \x01(\bR\aclosing\x12\x1d\n" +
 	"\n" +
-	"created_ms\x18\v \x01(\x03R\tcreatedMs\x12\x1f\n" +
+	"created_ms\x18\v \x01(\x03R\tcreatedMs\x12$\n" +
+	"\rclock_setting\x18\xb0\t \x01(\x04R\fclockSetting\x12\x1f\n" +
 	"\vread_budget\x18\f \x01(\x04R\n" +
 	"readBudget\x12!\n" +
 	"\fwrite_budget\x18\r \x01(\x04R\vwriteBudget\x12\x18\n" +
@@ -5297,7 +5330,7 @@ const file_control_proto_rawDesc = "" +
 	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12#\n" +
 	"\rremembered_ms\x18+ \x01(\x03R\frememberedMs\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12\x1a\n" +
-	"\bfounding\x18, \x01(\x06R\bfoundingJ\x04\b/\x100\"\x95\x03\n" +
+	"\bfounding\x18, \x01(\x06R\bfoundingJ\x04\b/\x100\"\xc6\x03\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -5309,7 +5342,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05nodes\x18) \x03(\tR\x05nodes\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
-	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
+	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12/\n" +
+	"\x05clock\x18\xb0\t \x01(\v2\x18.heatsink.v1.ClockRecordR\x05clock\x12\x1a\n" +
 	"\bfounding\x18. \x01(\x06R\bfounding\x12\x15\n" +
 	"\x05level\x18\xf2\x02 \x01(\rR\x05level\x12\x19\n" +
 	"\acluster\x18\x80\x01 \x01(\x06R\aclusterJ\x04\b/\x100\"\xd2\x01\n" +
@@ -5369,7 +5403,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0fTransferRequest\x121\n" +
 	"\btransfer\x18\x01 \x01(\v2\x15.heatsink.v1.TransferR\btransfer\x12(\n" +
 	"\x05table\x18\x02 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02by\"\xd3\x01\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"\xeb\x01\n" +
 	"\fRestorePoint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\x06R\x04line\x12\x11\n" +
@@ -5378,7 +5412,8 @@ const file_control_proto_rawDesc = "" +
 	"\btable_id\x18\x05 \x01(\x06R\atableId\x124\n" +
 	"\tlast_link\x18\x06 \x01(\v2\x17.heatsink.v1.StoredPartR\blastLink\x12\x1d\n" +
 	"\n" +
-	"after_link\x18\a \x01(\x04R\tafterLink\"\xd2\x03\n" +
+	"after_link\x18\a \x01(\x04R\tafterLink\x12\x16\n" +
+	"\x06lead_s\x18\xb0\t \x01(\x03R\x05leadS\"\xd2\x03\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x06R\atableId\x126\n" +
@@ -5466,7 +5501,8 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xdd\t\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\x8a\n" +
+	"\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -5490,7 +5526,8 @@ const file_control_proto_rawDesc = "" +
 	"\atraffic\x18[ \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12-\n" +
 	"\x12unavailable_tables\x18\\ \x01(\rR\x11unavailableTables\x12%\n" +
 	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\x12.\n" +
-	"\x13expiry_late_seconds\x18P \x01(\x04R\x11expiryLateSeconds\x12\x14\n" +
+	"\x13expiry_late_seconds\x18P \x01(\x04R\x11expiryLateSeconds\x12+\n" +
+	"\x11clock_disputed_ms\x18\xb0\t \x01(\x03R\x0fclockDisputedMs\x12\x14\n" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
 	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x124\n" +
@@ -5701,35 +5738,36 @@ var file_control_proto_goTypes = []any{
 	(*Route)(nil),                // 72: heatsink.v1.Route
 	(*DateRange)(nil),            // 73: heatsink.v1.DateRange
 	(*PartitionStatus)(nil),      // 74: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),           // 75: heatsink.v1.BackupFile
-	(*Transfer)(nil),             // 76: heatsink.v1.Transfer
-	(*StoredPart)(nil),           // 77: heatsink.v1.StoredPart
-	(*IndexChoice)(nil),          // 78: heatsink.v1.IndexChoice
-	(*Revocations)(nil),          // 79: heatsink.v1.Revocations
-	(*Process)(nil),              // 80: heatsink.v1.Process
-	(*Traffic)(nil),              // 81: heatsink.v1.Traffic
-	(*StreamStatus)(nil),         // 82: heatsink.v1.StreamStatus
-	(*Identity)(nil),             // 83: heatsink.v1.Identity
-	(*NodeReport)(nil),           // 84: heatsink.v1.NodeReport
-	(*MemberReport)(nil),         // 85: heatsink.v1.MemberReport
-	(*UsageReport)(nil),          // 86: heatsink.v1.UsageReport
-	(*Empty)(nil),                // 87: heatsink.v1.Empty
-	(*TransferName)(nil),         // 88: heatsink.v1.TransferName
-	(*ListTransfersRequest)(nil), // 89: heatsink.v1.ListTransfersRequest
-	(*BackupSetRequest)(nil),     // 90: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),       // 91: heatsink.v1.HistoryRequest
-	(*UsageRequest)(nil),         // 92: heatsink.v1.UsageRequest
-	(*UpgradeRequest)(nil),       // 93: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),        // 94: heatsink.v1.NodeReportAck
-	(*MemberReportAck)(nil),      // 95: heatsink.v1.MemberReportAck
-	(*UsageReportAck)(nil),       // 96: heatsink.v1.UsageReportAck
-	(*TransferList)(nil),         // 97: heatsink.v1.TransferList
-	(*BackupSet)(nil),            // 98: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),        // 99: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),        // 100: heatsink.v1.BackupSetList
-	(*History)(nil),              // 101: heatsink.v1.History
-	(*UsagePage)(nil),            // 102: heatsink.v1.UsagePage
-	(*UpgradeStatus)(nil),        // 103: heatsink.v1.UpgradeStatus
+	(*ClockRecord)(nil),          // 75: heatsink.v1.ClockRecord
+	(*BackupFile)(nil),           // 76: heatsink.v1.BackupFile
+	(*Transfer)(nil),             // 77: heatsink.v1.Transfer
+	(*StoredPart)(nil),           // 78: heatsink.v1.StoredPart
+	(*IndexChoice)(nil),          // 79: heatsink.v1.IndexChoice
+	(*Revocations)(nil),          // 80: heatsink.v1.Revocations
+	(*Process)(nil),              // 81: heatsink.v1.Process
+	(*Traffic)(nil),              // 82: heatsink.v1.Traffic
+	(*StreamStatus)(nil),         // 83: heatsink.v1.StreamStatus
+	(*Identity)(nil),             // 84: heatsink.v1.Identity
+	(*NodeReport)(nil),           // 85: heatsink.v1.NodeReport
+	(*MemberReport)(nil),         // 86: heatsink.v1.MemberReport
+	(*UsageReport)(nil),          // 87: heatsink.v1.UsageReport
+	(*Empty)(nil),                // 88: heatsink.v1.Empty
+	(*TransferName)(nil),         // 89: heatsink.v1.TransferName
+	(*ListTransfersRequest)(nil), // 90: heatsink.v1.ListTransfersRequest
+	(*BackupSetRequest)(nil),     // 91: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),       // 92: heatsink.v1.HistoryRequest
+	(*UsageRequest)(nil),         // 93: heatsink.v1.UsageRequest
+	(*UpgradeRequest)(nil),       // 94: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),        // 95: heatsink.v1.NodeReportAck
+	(*MemberReportAck)(nil),      // 96: heatsink.v1.MemberReportAck
+	(*UsageReportAck)(nil),       // 97: heatsink.v1.UsageReportAck
+	(*TransferList)(nil),         // 98: heatsink.v1.TransferList
+	(*BackupSet)(nil),            // 99: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),        // 100: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),        // 101: heatsink.v1.BackupSetList
+	(*History)(nil),              // 102: heatsink.v1.History
+	(*UsagePage)(nil),            // 103: heatsink.v1.UsagePage
+	(*UpgradeStatus)(nil),        // 104: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	63,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -5781,132 +5819,133 @@ var file_control_proto_depIdxs = []int32{
 	74,  // 46: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	31,  // 47: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
 	49,  // 48: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 49: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 50: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	75,  // 51: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	39,  // 52: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
-	76,  // 53: heatsink.v1.Backup.transfer:type_name -> heatsink.v1.Transfer
-	35,  // 54: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	76,  // 55: heatsink.v1.TransferRequest.transfer:type_name -> heatsink.v1.Transfer
-	7,   // 56: heatsink.v1.TransferRequest.table:type_name -> heatsink.v1.Table
-	77,  // 57: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
-	61,  // 58: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
-	62,  // 59: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
-	40,  // 60: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
-	43,  // 61: heatsink.v1.TimelineList.clusters:type_name -> heatsink.v1.ClusterPast
-	33,  // 62: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	39,  // 63: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
-	16,  // 64: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 65: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	78,  // 66: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 67: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 68: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	33,  // 69: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	35,  // 70: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	39,  // 71: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
-	47,  // 72: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	46,  // 73: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	79,  // 74: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	52,  // 75: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 76: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	80,  // 77: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	81,  // 78: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	82,  // 79: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
-	15,  // 80: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	51,  // 81: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
-	83,  // 82: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 83: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	84,  // 84: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	85,  // 85: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	86,  // 86: heatsink.v1.Control.ReportUsage:input_type -> heatsink.v1.UsageReport
-	83,  // 87: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 88: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 89: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 90: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 91: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 92: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 93: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	23,  // 94: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
-	17,  // 95: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	29,  // 96: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	46,  // 97: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	87,  // 98: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	48,  // 99: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	46,  // 100: heatsink.v1.Control.EndSessions:input_type -> heatsink.v1.AccessKey
-	32,  // 101: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	33,  // 102: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	36,  // 103: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	34,  // 104: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	44,  // 105: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	41,  // 106: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
-	39,  // 107: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
-	38,  // 108: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
-	88,  // 109: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
-	89,  // 110: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
-	90,  // 111: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	90,  // 112: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	90,  // 113: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	90,  // 114: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	87,  // 115: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	91,  // 116: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	92,  // 117: heatsink.v1.Control.DescribeUsage:input_type -> heatsink.v1.UsageRequest
-	93,  // 118: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	53,  // 119: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	54,  // 120: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	55,  // 121: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	28,  // 122: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 123: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	55,  // 124: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	56,  // 125: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	57,  // 126: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	94,  // 127: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	95,  // 128: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
-	96,  // 129: heatsink.v1.Control.ReportUsage:output_type -> heatsink.v1.UsageReportAck
-	87,  // 130: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 131: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 132: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 133: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 134: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 135: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 136: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	24,  // 137: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
-	27,  // 138: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	30,  // 139: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	46,  // 140: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	49,  // 141: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	87,  // 142: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	87,  // 143: heatsink.v1.Control.EndSessions:output_type -> heatsink.v1.Empty
-	35,  // 144: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	35,  // 145: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	37,  // 146: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	35,  // 147: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 148: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	42,  // 149: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
-	35,  // 150: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
-	76,  // 151: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
-	76,  // 152: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
-	97,  // 153: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
-	98,  // 154: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	99,  // 155: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	100, // 156: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	98,  // 157: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	50,  // 158: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	101, // 159: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	102, // 160: heatsink.v1.Control.DescribeUsage:output_type -> heatsink.v1.UsagePage
-	103, // 161: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	52,  // 162: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	87,  // 163: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	87,  // 164: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	87,  // 165: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 166: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	87,  // 167: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	87,  // 168: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	58,  // 169: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	127, // [127:170] is the sub-list for method output_type
-	84,  // [84:127] is the sub-list for method input_type
-	84,  // [84:84] is the sub-list for extension type_name
-	84,  // [84:84] is the sub-list for extension extendee
-	0,   // [0:84] is the sub-list for field type_name
+	75,  // 49: heatsink.v1.Changes.clock:type_name -> heatsink.v1.ClockRecord
+	2,   // 50: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 51: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	76,  // 52: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	39,  // 53: heatsink.v1.Backup.point:type_name -> heatsink.v1.RestorePoint
+	77,  // 54: heatsink.v1.Backup.transfer:type_name -> heatsink.v1.Transfer
+	35,  // 55: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	77,  // 56: heatsink.v1.TransferRequest.transfer:type_name -> heatsink.v1.Transfer
+	7,   // 57: heatsink.v1.TransferRequest.table:type_name -> heatsink.v1.Table
+	78,  // 58: heatsink.v1.RestorePoint.last_link:type_name -> heatsink.v1.StoredPart
+	61,  // 59: heatsink.v1.Timeline.windows:type_name -> heatsink.v1.Timeline.Window
+	62,  // 60: heatsink.v1.Timeline.tags:type_name -> heatsink.v1.Timeline.TagsEntry
+	40,  // 61: heatsink.v1.TimelineList.timelines:type_name -> heatsink.v1.Timeline
+	43,  // 62: heatsink.v1.TimelineList.clusters:type_name -> heatsink.v1.ClusterPast
+	33,  // 63: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	39,  // 64: heatsink.v1.RestoreRequest.point:type_name -> heatsink.v1.RestorePoint
+	16,  // 65: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 66: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	79,  // 67: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 68: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 69: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	33,  // 70: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	35,  // 71: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	39,  // 72: heatsink.v1.Restore.point:type_name -> heatsink.v1.RestorePoint
+	47,  // 73: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	46,  // 74: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	80,  // 75: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	52,  // 76: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 77: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	81,  // 78: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	82,  // 79: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	83,  // 80: heatsink.v1.ClusterStatus.streams:type_name -> heatsink.v1.StreamStatus
+	15,  // 81: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	51,  // 82: heatsink.v1.ClusterStatus.repairs:type_name -> heatsink.v1.Repairs
+	84,  // 83: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 84: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	85,  // 85: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	86,  // 86: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	87,  // 87: heatsink.v1.Control.ReportUsage:input_type -> heatsink.v1.UsageReport
+	84,  // 88: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 89: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 90: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 91: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 92: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 93: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 94: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	23,  // 95: heatsink.v1.Control.GetMaps:input_type -> heatsink.v1.MapsRequest
+	17,  // 96: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	29,  // 97: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	46,  // 98: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	88,  // 99: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	48,  // 100: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	46,  // 101: heatsink.v1.Control.EndSessions:input_type -> heatsink.v1.AccessKey
+	32,  // 102: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	33,  // 103: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	36,  // 104: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	34,  // 105: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	44,  // 106: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	41,  // 107: heatsink.v1.Control.ListTimelines:input_type -> heatsink.v1.TimelinesRequest
+	39,  // 108: heatsink.v1.Control.FindRestorePoint:input_type -> heatsink.v1.RestorePoint
+	38,  // 109: heatsink.v1.Control.StartTransfer:input_type -> heatsink.v1.TransferRequest
+	89,  // 110: heatsink.v1.Control.DescribeTransfer:input_type -> heatsink.v1.TransferName
+	90,  // 111: heatsink.v1.Control.ListTransfers:input_type -> heatsink.v1.ListTransfersRequest
+	91,  // 112: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	91,  // 113: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	91,  // 114: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	91,  // 115: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	88,  // 116: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	92,  // 117: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	93,  // 118: heatsink.v1.Control.DescribeUsage:input_type -> heatsink.v1.UsageRequest
+	94,  // 119: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	53,  // 120: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	54,  // 121: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	55,  // 122: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	28,  // 123: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 124: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	55,  // 125: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	56,  // 126: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	57,  // 127: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	95,  // 128: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	96,  // 129: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.MemberReportAck
+	97,  // 130: heatsink.v1.Control.ReportUsage:output_type -> heatsink.v1.UsageReportAck
+	88,  // 131: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 132: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 133: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 134: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 135: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 136: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 137: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	24,  // 138: heatsink.v1.Control.GetMaps:output_type -> heatsink.v1.MapsPart
+	27,  // 139: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	30,  // 140: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	46,  // 141: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	49,  // 142: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	88,  // 143: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	88,  // 144: heatsink.v1.Control.EndSessions:output_type -> heatsink.v1.Empty
+	35,  // 145: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	35,  // 146: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	37,  // 147: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	35,  // 148: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 149: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	42,  // 150: heatsink.v1.Control.ListTimelines:output_type -> heatsink.v1.TimelineList
+	35,  // 151: heatsink.v1.Control.FindRestorePoint:output_type -> heatsink.v1.Backup
+	77,  // 152: heatsink.v1.Control.StartTransfer:output_type -> heatsink.v1.Transfer
+	77,  // 153: heatsink.v1.Control.DescribeTransfer:output_type -> heatsink.v1.Transfer
+	98,  // 154: heatsink.v1.Control.ListTransfers:output_type -> heatsink.v1.TransferList
+	99,  // 155: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	100, // 156: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	101, // 157: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	99,  // 158: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	50,  // 159: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	102, // 160: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	103, // 161: heatsink.v1.Control.DescribeUsage:output_type -> heatsink.v1.UsagePage
+	104, // 162: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	52,  // 163: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	88,  // 164: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	88,  // 165: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	88,  // 166: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 167: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	88,  // 168: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	88,  // 169: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	58,  // 170: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	128, // [128:171] is the sub-list for method output_type
+	85,  // [85:128] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -5917,6 +5956,7 @@ func file_control_proto_init() {
 	file_partition_proto_init()
 	file_backup_proto_init()
 	file_backup_set_proto_init()
+	file_clock_proto_init()
 	file_index_proto_init()
 	file_level_proto_init()
 	file_node_proto_init()

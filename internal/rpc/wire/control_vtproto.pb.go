@@ -95,6 +95,7 @@ func (m *Table) CloneVT() *Table {
 	r.Status = m.Status
 	r.Closing = m.Closing
 	r.CreatedMs = m.CreatedMs
+	r.ClockSetting = m.ClockSetting
 	r.ReadBudget = m.ReadBudget
 	r.WriteBudget = m.WriteBudget
 	r.Warming = m.Warming
@@ -733,6 +734,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.NodesDigest = m.NodesDigest
 	r.NodesReachedMs = m.NodesReachedMs
 	r.AgreedMs = m.AgreedMs
+	r.Clock = m.Clock.CloneVT()
 	r.Founding = m.Founding
 	r.Level = m.Level
 	r.Cluster = m.Cluster
@@ -946,6 +948,7 @@ func (m *RestorePoint) CloneVT() *RestorePoint {
 	r.TableId = m.TableId
 	r.LastLink = m.LastLink.CloneVT()
 	r.AfterLink = m.AfterLink
+	r.LeadS = m.LeadS
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1262,6 +1265,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.UnavailableTables = m.UnavailableTables
 	r.RefusedTables = m.RefusedTables
 	r.ExpiryLateSeconds = m.ExpiryLateSeconds
+	r.ClockDisputedMs = m.ClockDisputedMs
 	r.Zones = m.Zones
 	r.PartitionsInOneZone = m.PartitionsInOneZone
 	r.StreamBytes = m.StreamBytes
@@ -1755,6 +1759,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if !this.Consumed.EqualVT(that.Consumed) {
+		return false
+	}
+	if this.ClockSetting != that.ClockSetting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2664,6 +2671,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 	if this.Level != that.Level {
 		return false
 	}
+	if !this.Clock.EqualVT(that.Clock) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2958,6 +2968,9 @@ func (this *RestorePoint) EqualVT(that *RestorePoint) bool {
 		return false
 	}
 	if this.AfterLink != that.AfterLink {
+		return false
+	}
+	if this.LeadS != that.LeadS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3613,6 +3626,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 			return false
 		}
 	}
+	if this.ClockDisputedMs != that.ClockDisputedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4052,6 +4068,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockSetting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockSetting))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Consumed != nil {
 		size, err := m.Consumed.MarshalToSizedBufferVT(dAtA[:i])
@@ -6043,6 +6066,18 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Clock != nil {
+		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
 		i--
@@ -6722,6 +6757,13 @@ func (m *RestorePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeadS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadS))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AfterLink != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterLink))
@@ -7713,6 +7755,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockDisputedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockDisputedMs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.DisputedTables) > 0 {
 		for iNdEx := len(m.DisputedTables) - 1; iNdEx >= 0; iNdEx-- {
@@ -8744,6 +8793,9 @@ func (m *Table) SizeVT() (n int) {
 		l = m.Consumed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClockSetting != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockSetting))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9408,6 +9460,10 @@ func (m *Changes) SizeVT() (n int) {
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
+	if m.Clock != nil {
+		l = m.Clock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9658,6 +9714,9 @@ func (m *RestorePoint) SizeVT() (n int) {
 	}
 	if m.AfterLink != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterLink))
+	}
+	if m.LeadS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10127,6 +10186,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClockDisputedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockDisputedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11860,6 +11922,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSetting", wireType)
+			}
+			m.ClockSetting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSetting |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16074,6 +16155,42 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Clock == nil {
+				m.Clock = &ClockRecord{}
+			}
+			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17670,6 +17787,25 @@ func (m *RestorePoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterLink |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadS", wireType)
+			}
+			m.LeadS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20719,6 +20855,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DisputedTables = append(m.DisputedTables, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockDisputedMs", wireType)
+			}
+			m.ClockDisputedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockDisputedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

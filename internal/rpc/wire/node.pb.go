@@ -193,6 +193,8 @@ type Ping struct {
 	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"` // changes when the sender gives the receiver up, takes it back, or loses a message to it
 	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
 	PassedMs      int64                  `protobuf:"varint,12,opt,name=passed_ms,json=passedMs,proto3" json:"passed_ms,omitempty"`                 // a date that has surely passed, or zero: see clock.Passed
+	ClockUs       int64                  `protobuf:"varint,1200,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`                  // the cluster's clock, or zero: see package clusterclock
+	ClockSetting  uint64                 `protobuf:"varint,1201,opt,name=clock_setting,json=clockSetting,proto3" json:"clock_setting,omitempty"`   // the number of its latest setting
 	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`                                  // the sender shares a group with the receiver
 	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`                                      // answer at once
 	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
@@ -286,6 +288,20 @@ func (x *Ping) GetWallMs() int64 {
 func (x *Ping) GetPassedMs() int64 {
 	if x != nil {
 		return x.PassedMs
+	}
+	return 0
+}
+
+func (x *Ping) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *Ping) GetClockSetting() uint64 {
+	if x != nil {
+		return x.ClockSetting
 	}
 	return 0
 }
@@ -3352,7 +3368,8 @@ type NodeReport struct {
 	SteadyMs              int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`                                // the same, ignoring jumps: see clock.Steady
 	RememberedMs          int64                  `protobuf:"varint,45,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"`                    // see clock.Memory
 	BeforeRebootMs        int64                  `protobuf:"varint,80,opt,name=before_reboot_ms,json=beforeRebootMs,proto3" json:"before_reboot_ms,omitempty"`            // likewise
-	QueueingNs            int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
+	Clock                 *ClockVote             `protobuf:"bytes,1200,opt,name=clock,proto3" json:"clock,omitempty"`
+	QueueingNs            int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"` // how long cold requests wait to be taken up; zero unless there are a great many
 	Version               string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated      bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
 	NodesDigest           uint64                 `protobuf:"fixed64,96,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`                 // of the NodeList that it has
@@ -3595,6 +3612,13 @@ func (x *NodeReport) GetBeforeRebootMs() int64 {
 	return 0
 }
 
+func (x *NodeReport) GetClock() *ClockVote {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
 func (x *NodeReport) GetQueueingNs() int64 {
 	if x != nil {
 		return x.QueueingNs
@@ -3651,11 +3675,12 @@ type NodeReportAck struct {
 	NodesReachedMs   int64                  `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"`       // the steady date that most nodes have reached, or zero
 	RoutersReachedMs int64                  `protobuf:"varint,41,opt,name=routers_reached_ms,json=routersReachedMs,proto3" json:"routers_reached_ms,omitempty"` // likewise
 	AgreedMs         int64                  `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                           // see clock.Tally.Agreed
-	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
-	DirectoryPatches []*DirectoryPatch      `protobuf:"bytes,120,rep,name=directory_patches,json=directoryPatches,proto3" json:"directory_patches,omitempty"`   // each in the place of a set_directory
-	Nodes            *NodeList              `protobuf:"bytes,96,opt,name=nodes,proto3" json:"nodes,omitempty"`                                                  // unless the report's digest shows that the node has it
-	KeepWatching     []string               `protobuf:"bytes,70,rep,name=keep_watching,json=keepWatching,proto3" json:"keep_watching,omitempty"`                // those of its peers_down that report too, so that control hears when the links are mended
-	CutOff           bool                   `protobuf:"varint,72,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                                 // it reaches none of its peers, though they are up
+	Clock            *ClockAnswer           `protobuf:"bytes,1200,opt,name=clock,proto3" json:"clock,omitempty"`
+	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                     // that could wait for this report, and need no answer
+	DirectoryPatches []*DirectoryPatch      `protobuf:"bytes,120,rep,name=directory_patches,json=directoryPatches,proto3" json:"directory_patches,omitempty"` // each in the place of a set_directory
+	Nodes            *NodeList              `protobuf:"bytes,96,opt,name=nodes,proto3" json:"nodes,omitempty"`                                                // unless the report's digest shows that the node has it
+	KeepWatching     []string               `protobuf:"bytes,70,rep,name=keep_watching,json=keepWatching,proto3" json:"keep_watching,omitempty"`              // those of its peers_down that report too, so that control hears when the links are mended
+	CutOff           bool                   `protobuf:"varint,72,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                               // it reaches none of its peers, though they are up
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3772,6 +3797,13 @@ func (x *NodeReportAck) GetAgreedMs() int64 {
 		return x.AgreedMs
 	}
 	return 0
+}
+
+func (x *NodeReportAck) GetClock() *ClockAnswer {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
 }
 
 func (x *NodeReportAck) GetOps() []*AdminOp {
@@ -4172,12 +4204,12 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\x10comparison.proto\x1a\tcut.proto\x1a\n" +
+	"node.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\vclock.proto\x1a\x10comparison.proto\x1a\tcut.proto\x1a\n" +
 	"feed.proto\x1a\rheatmap.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\x0fpartition.proto\x1a\rreplica.proto\x1a\rrequest.proto\x1a\x10settlement.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xd7\x04\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x99\x05\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -4186,6 +4218,8 @@ const file_node_proto_rawDesc = "" +
 	"\x06breaks\x18\x05 \x01(\x04R\x06breaks\x12\x17\n" +
 	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1b\n" +
 	"\tpassed_ms\x18\f \x01(\x03R\bpassedMs\x12\x1a\n" +
+	"\bclock_us\x18\xb0\t \x01(\x03R\aclockUs\x12$\n" +
+	"\rclock_setting\x18\xb1\t \x01(\x04R\fclockSetting\x12\x1a\n" +
 	"\bwatching\x18\a \x01(\bR\bwatching\x12\x16\n" +
 	"\x06urgent\x18\b \x01(\bR\x06urgent\x12\x1a\n" +
 	"\bneedless\x18\t \x01(\bR\bneedless\x12\x12\n" +
@@ -4480,7 +4514,7 @@ const file_node_proto_rawDesc = "" +
 	"uncompared\x18\x82\x06 \x01(\bR\n" +
 	"uncompared\x12\x1b\n" +
 	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputed\x12$\n" +
-	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\x8d\r\n" +
+	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xbc\r\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -4519,7 +4553,8 @@ const file_node_proto_rawDesc = "" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1b\n" +
 	"\tsteady_ms\x18( \x01(\x03R\bsteadyMs\x12#\n" +
 	"\rremembered_ms\x18- \x01(\x03R\frememberedMs\x12(\n" +
-	"\x10before_reboot_ms\x18P \x01(\x03R\x0ebeforeRebootMs\x12\x1f\n" +
+	"\x10before_reboot_ms\x18P \x01(\x03R\x0ebeforeRebootMs\x12-\n" +
+	"\x05clock\x18\xb0\t \x01(\v2\x16.heatsink.v1.ClockVoteR\x05clock\x12\x1f\n" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +
@@ -4536,7 +4571,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aH\n" +
 	"\x1aRememberedDirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x84\x05\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\xb5\x05\n" +
 	"\rNodeReportAck\x12\x19\n" +
 	"\acluster\x18\x80\x01 \x01(\x06R\acluster\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
@@ -4553,7 +4588,8 @@ const file_node_proto_rawDesc = "" +
 	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12,\n" +
 	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12\x1b\n" +
-	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12&\n" +
+	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12/\n" +
+	"\x05clock\x18\xb0\t \x01(\v2\x18.heatsink.v1.ClockAnswerR\x05clock\x12&\n" +
 	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12H\n" +
 	"\x11directory_patches\x18x \x03(\v2\x1b.heatsink.v1.DirectoryPatchR\x10directoryPatches\x12+\n" +
 	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\x12#\n" +
@@ -4677,6 +4713,8 @@ var file_node_proto_goTypes = []any{
 	(*Route)(nil),            // 62: heatsink.v1.Route
 	(*IndexCount)(nil),       // 63: heatsink.v1.IndexCount
 	(*FeedStatus)(nil),       // 64: heatsink.v1.FeedStatus
+	(*ClockVote)(nil),        // 65: heatsink.v1.ClockVote
+	(*ClockAnswer)(nil),      // 66: heatsink.v1.ClockAnswer
 }
 var file_node_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -4762,20 +4800,22 @@ var file_node_proto_depIdxs = []int32{
 	39, // 80: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
 	41, // 81: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
 	44, // 82: heatsink.v1.NodeReport.remembered_directories:type_name -> heatsink.v1.NodeReport.RememberedDirectoriesEntry
-	21, // 83: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	36, // 84: heatsink.v1.NodeReportAck.directory_patches:type_name -> heatsink.v1.DirectoryPatch
-	37, // 85: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	38, // 86: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	45, // 87: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	1,  // 88: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	40, // 89: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
-	18, // 90: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	19, // 91: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	91, // [91:92] is the sub-list for method output_type
-	90, // [90:91] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	65, // 83: heatsink.v1.NodeReport.clock:type_name -> heatsink.v1.ClockVote
+	66, // 84: heatsink.v1.NodeReportAck.clock:type_name -> heatsink.v1.ClockAnswer
+	21, // 85: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	36, // 86: heatsink.v1.NodeReportAck.directory_patches:type_name -> heatsink.v1.DirectoryPatch
+	37, // 87: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	38, // 88: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	45, // 89: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 90: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	40, // 91: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	18, // 92: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	19, // 93: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	93, // [93:94] is the sub-list for method output_type
+	92, // [92:93] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -4784,6 +4824,7 @@ func file_node_proto_init() {
 		return
 	}
 	file_admission_proto_init()
+	file_clock_proto_init()
 	file_comparison_proto_init()
 	file_cut_proto_init()
 	file_feed_proto_init()

@@ -52,6 +52,8 @@ func (m *Ping) CloneVT() *Ping {
 	r.Breaks = m.Breaks
 	r.WallMs = m.WallMs
 	r.PassedMs = m.PassedMs
+	r.ClockUs = m.ClockUs
+	r.ClockSetting = m.ClockSetting
 	r.Watching = m.Watching
 	r.Urgent = m.Urgent
 	r.Needless = m.Needless
@@ -1164,6 +1166,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.SteadyMs = m.SteadyMs
 	r.RememberedMs = m.RememberedMs
 	r.BeforeRebootMs = m.BeforeRebootMs
+	r.Clock = m.Clock.CloneVT()
 	r.QueueingNs = m.QueueingNs
 	r.Version = m.Version
 	r.AsksIfReplicated = m.AsksIfReplicated
@@ -1263,6 +1266,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	r.NodesReachedMs = m.NodesReachedMs
 	r.RoutersReachedMs = m.RoutersReachedMs
 	r.AgreedMs = m.AgreedMs
+	r.Clock = m.Clock.CloneVT()
 	r.Nodes = m.Nodes.CloneVT()
 	r.CutOff = m.CutOff
 	if rhs := m.LostStores; rhs != nil {
@@ -1533,6 +1537,12 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.VeryLate != that.VeryLate {
+		return false
+	}
+	if this.ClockUs != that.ClockUs {
+		return false
+	}
+	if this.ClockSetting != that.ClockSetting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3772,6 +3782,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if !this.Revocations.EqualVT(that.Revocations) {
 		return false
 	}
+	if !this.Clock.EqualVT(that.Clock) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3877,6 +3890,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		return false
 	}
 	if this.DuePace != that.DuePace {
+		return false
+	}
+	if !this.Clock.EqualVT(that.Clock) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4146,6 +4162,20 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockSetting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockSetting))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.VeryLate {
 		i--
@@ -7312,6 +7342,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Clock != nil {
+		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Revocations != nil {
 		size, err := m.Revocations.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7701,6 +7743,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Clock != nil {
+		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.DuePace != 0 {
 		i -= 8
@@ -8289,6 +8343,12 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.VeryLate {
 		n += 3
+	}
+	if m.ClockUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
+	}
+	if m.ClockSetting != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockSetting))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9700,6 +9760,10 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.Revocations.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Clock != nil {
+		l = m.Clock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9770,6 +9834,10 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if m.DuePace != 0 {
 		n += 10
+	}
+	if m.Clock != nil {
+		l = m.Clock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10454,6 +10522,44 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VeryLate = bool(v != 0)
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSetting", wireType)
+			}
+			m.ClockSetting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSetting |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18026,6 +18132,42 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Clock == nil {
+				m.Clock = &ClockVote{}
+			}
+			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18481,6 +18623,42 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.DuePace = float64(math.Float64frombits(v))
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Clock == nil {
+				m.Clock = &ClockAnswer{}
+			}
+			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
