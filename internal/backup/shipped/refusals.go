@@ -1,8 +1,8 @@
 package shipped
 
 import (
-	"math"
 	"cmp"
+	"math"
 	"slices"
 
 	"heatsink/internal/rpc/wire"

@@ -227,7 +227,7 @@ func TestClocksThatGoWrongCostNoSecondAndSpoilNoRestore(t *testing.T) {
 func TestSecondsAreRestorableSoonAfterALargeLead(t *testing.T) {
 	for _, wrongBy := range []time.Duration{2 * time.Second, -3 * time.Second, 1500 * time.Millisecond, 10 * minute, 100 * 24 * hour, -hour} {
 		for _, away := range []bool{false, true} {
-			tellClockStory(t, wrongBy.String(), func(s *clockStory) {
+			tellClockStory(t, wrongBy.String()+" "+strconv.FormatBool(away), func(s *clockStory) {
 				var before, doubted int64
 				s.elect(func() {
 					before = s.pass(5*minute) - 30
