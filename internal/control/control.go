@@ -124,8 +124,8 @@ func Run(ctx context.Context, cfg Config) error {
 	revision := keys.Revision() // etcd's, which lasts for this run
 	obs.Registry.MustRegister(observe.SecretsRevision(func() int64 { return revision }))
 	var filler usageFiller
-	ready := func() error { return elected.Explain(cmp.Or(s.ready(), filler.ready())) }
-	obs.SetReady(ready)
+	whole := func() error { return elected.Explain(cmp.Or(s.ready(), filler.lack())) }
+	obs.SetReady(func() error { return elected.Explain(cmp.Or(s.ready(), filler.ready())) })
 	slog.Info("control is listening", "address", cfg.Advertise, "cluster", keys.ClusterID)
 
 	run, stop := context.WithCancel(ctx)
@@ -135,7 +135,7 @@ func Run(ctx context.Context, cfg Config) error {
 	running.Go(func() { member.Lead(run, s.serveTerm) })
 	running.Go(func() { rotated = awaitRotation(run, cfg, keys); stop() })
 	running.Go(func() {
-		client.Reporter{Role: wire.Process_CONTROL, Address: cfg.Advertise, Ready: ready, Level: s.level}.Run(run, elected)
+		client.Reporter{Role: wire.Process_CONTROL, Address: cfg.Advertise, Ready: whole, Level: s.level}.Run(run, elected)
 	})
 	running.Go(func() { s.level.Run(run) })
 	running.Go(func() { filler.run(run, s) })

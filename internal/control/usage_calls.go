@@ -40,8 +40,16 @@ type usageFiller struct {
 	failure atomic.Pointer[error] // of the last try
 }
 
-// ready keeps an operator from replacing the next process too soon.
+// ready is for /readyz. A process with room only for the catalog serves that as well as any, and waiting won't give it more.
 func (f *usageFiller) ready() error {
+	if err := f.lack(); status.Code(err) != codes.ResourceExhausted {
+		return err
+	}
+	return nil
+}
+
+// lack fails "heatsink status --check", which keeps an operator from replacing the next process too soon.
+func (f *usageFiller) lack() error {
 	if f.filled.Load() {
 		return nil
 	} else if err := f.failure.Load(); err != nil {

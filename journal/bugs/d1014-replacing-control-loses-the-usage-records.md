@@ -17,6 +17,8 @@ A file also counted as lost once a majority lacked it, and a save then dropped i
 
 **Not chosen** (reasoned): having the elected process look every second, and tell `status`. Its evidence could be of the folder before the one that is there now, and `/readyz` would not wait.
 
-**The cost.** If every running process lacks a file and another is down, a starting process stays unready and saves wait, until that one returns or is replaced. Routers keep their counts meanwhile. A process with no room for the files stays unready too, and says why.
+**The cost.** If every running process lacks a file and another is down, a starting process stays unready and saves wait, until that one returns or is replaced. Routers keep their counts meanwhile.
+
+**A first try** also kept a process unready if it had no room for the files. `TestControlWaitsForRoomAndRejoins` caught that: one with just room for the catalog must rejoin. It now passes `/readyz`, while `status --check` fails and says why.
 
 **Tests.** `TestFilesOutlastTheReplacementOfEveryFolder`, and on real processes `TestUsageOutlastsTheReplacementOfEveryControlProcess`. `TestFilesOutliveADiskAndTheirLossIsSaid` had one process down when it expected the loss to be final, and now has it up.
