@@ -37,6 +37,6 @@ Checking every table costs three or four calls each: 100,000 a pass at 30,000 ta
 
 The lost times stay listed, and `status` goes on failing. Dropping them would clear the alarm, but a versioned bucket can bring the files back, and nothing could bring back the times.
 
-## Left open
+## Sets
 
-A backup set doesn't say which cluster made it. The operator names it by its ID, so nothing is guessed, but must tell a drill's from production's by its date, name and tables.
+The operator names a set by its ID, so nothing is guessed. But a clone's schedule makes sets with production's name and tables. So from level 6 a set records its cluster's ID, and the address of a control process, since a cluster without recovery has no ID. A clone at the same addresses, without recovery, still can't be told from its original.

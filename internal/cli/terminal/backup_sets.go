@@ -27,6 +27,7 @@ type backupSet struct {
 	CreationDateTime     float64
 	KeepSeconds          float64 // zero if no schedule deletes it
 	Tables, Done, Missed int
+	Cluster, Control     string `json:",omitempty"` // that made it
 	Problem              string `json:",omitempty"`
 }
 
@@ -181,9 +182,9 @@ func (c *listBackupSets) Run(ctx context.Context) error {
 		return err
 	}
 	return c.show(list, func(p *page) {
-		p.line("SET\tNAME\tSTATUS\tCREATED\tKEPT\tTABLES\tDONE\tPROBLEM")
+		p.line("SET\tNAME\tSTATUS\tCREATED\tKEPT\tTABLES\tDONE\tCLUSTER\tCONTROL\tPROBLEM")
 		for _, s := range list.Sets {
-			p.row(s.ID, s.BackupName, s.Status, atSeconds(s.CreationDateTime).UTC(), s.kept(), s.Tables, s.Done, s.Problem)
+			p.row(s.ID, s.BackupName, s.Status, atSeconds(s.CreationDateTime).UTC(), s.kept(), s.Tables, s.Done, s.Cluster, s.Control, s.Problem)
 		}
 	})
 }

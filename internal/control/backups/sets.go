@@ -288,6 +288,11 @@ func (s *Sets) publish(ctx context.Context, set *wire.BackupSet) (err error) {
 	}
 	ended.Status = wire.BackupSet_AVAILABLE
 	err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		line, own := c.Shipping.Line()
+		if !own { // a copy's catalog has the original's, until it has shipped
+			line = 0
+		}
+		c.BackupSets.Sign(ended, line, s.scheduler.controls)
 		for _, member := range members {
 			switch {
 			case member.Outcome == wire.BackupSetMember_SAVED:

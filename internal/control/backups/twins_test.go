@@ -45,6 +45,19 @@ func TestACopyOfACatalogAtOtherAddressesDeletesNoEarlierSet(t *testing.T) {
 	}
 }
 
+func TestASetSaysWhichClusterMadeIt(t *testing.T) {
+	withSets(t, Schedule{Every: day}, func(c *setCluster) {
+		c.controls = []string{"production"}
+		c.elect(func(s *Sets) { c.after(s, 0) })
+		twin := c.twin("drill")
+		twin.elect(func(s *Sets) {
+			if sets := twin.after(s, day); len(sets) != 2 || sets[0].Control != "production" || sets[1].Control != "drill" {
+				t.Errorf("the sets are %v", sets)
+			}
+		})
+	})
+}
+
 func TestACopyOfACatalogAtTheSameAddressesDeletesNoSetOnceItHasSeenItsTwin(t *testing.T) {
 	withSets(t, Schedule{Every: day, Keep: time.Hour}, func(c *setCluster) {
 		c.elect(func(s *Sets) { c.after(s, 0) })

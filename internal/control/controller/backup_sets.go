@@ -186,6 +186,16 @@ func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupS
 	return err
 }
 
+// Sign puts into a set which cluster has made it.
+func (b *BackupSets) Sign(set *wire.BackupSet, line uint64, controls []string) {
+	if !b.levels.allows(level.SetMakers) {
+		return
+	}
+	if set.Line = line; len(controls) > 0 {
+		set.Control = controls[0]
+	}
+}
+
 // Schedule returns how the schedule stands, or nil if there has never been one.
 func (b *BackupSets) Schedule() *wire.BackupSchedule { return b.record.Schedule }
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
@@ -59,7 +60,12 @@ func (b backupSetCalls) describe(ctx context.Context, _ dynamo.Scope, in *struct
 }
 
 func backupSetDetails(set *wire.BackupSet) object {
+	cluster := ""
+	if set.Line != 0 {
+		cluster = keyspace.Format(set.Line)
+	}
 	return object{
+		"Cluster": cluster, "Control": set.Control,
 		"SetId": set.Id, "BackupName": set.Name, "Status": set.Status.String(), "CreationDateTime": epochSeconds(set.CreatedMs),
 		"Tables": set.Tables, "Done": set.Done, "Missed": set.Missed, "Problem": set.Problem, "KeepSeconds": float64(set.KeepMs) / 1000,
 	}

@@ -135,20 +135,23 @@ func (BackupSetMember_Outcome) EnumDescriptor() ([]byte, []int) {
 
 // A BackupSet is an ordinary backup of each table, and a list of them. This is also the format of its summary in the archive.
 type BackupSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // given by its creator, and not unique
-	Status        BackupSet_Status       `protobuf:"varint,3,opt,name=status,proto3,enum=heatsink.v1.BackupSet_Status" json:"status,omitempty"`
-	CreatedMs     int64                  `protobuf:"varint,4,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	List          *BackupFile            `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"` // holds its BackupSetMembers; absent until the tables have been listed
-	Tables        uint32                 `protobuf:"varint,6,opt,name=tables,proto3" json:"tables,omitempty"`
-	Started       uint32                 `protobuf:"varint,7,opt,name=started,proto3" json:"started,omitempty"` // how many members have been given a job at this status, in the list's order
-	Missed        uint32                 `protobuf:"varint,8,opt,name=missed,proto3" json:"missed,omitempty"`
-	Schedule      uint64                 `protobuf:"fixed64,11,opt,name=schedule,proto3" json:"schedule,omitempty"`          // the ID of the BackupSchedule that made it; zero if a person did
-	Number        uint64                 `protobuf:"varint,12,opt,name=number,proto3" json:"number,omitempty"`               // among that schedule's sets. Unlike dates, these rise whatever the clocks do
-	KeepMs        int64                  `protobuf:"varint,13,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"` // the --backup-keep that it was made under. No schedule deletes it sooner, or at all if this is zero
-	Done          uint32                 `protobuf:"varint,9,opt,name=done,proto3" json:"done,omitempty"`                    // only in answers
-	Problem       string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`              // in the catalog, only of a set that has failed
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // given by its creator, and not unique
+	Status    BackupSet_Status       `protobuf:"varint,3,opt,name=status,proto3,enum=heatsink.v1.BackupSet_Status" json:"status,omitempty"`
+	CreatedMs int64                  `protobuf:"varint,4,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	List      *BackupFile            `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"` // holds its BackupSetMembers; absent until the tables have been listed
+	Tables    uint32                 `protobuf:"varint,6,opt,name=tables,proto3" json:"tables,omitempty"`
+	Started   uint32                 `protobuf:"varint,7,opt,name=started,proto3" json:"started,omitempty"` // how many members have been given a job at this status, in the list's order
+	Missed    uint32                 `protobuf:"varint,8,opt,name=missed,proto3" json:"missed,omitempty"`
+	Schedule  uint64                 `protobuf:"fixed64,11,opt,name=schedule,proto3" json:"schedule,omitempty"`          // the ID of the BackupSchedule that made it; zero if a person did
+	Number    uint64                 `protobuf:"varint,12,opt,name=number,proto3" json:"number,omitempty"`               // among that schedule's sets. Unlike dates, these rise whatever the clocks do
+	KeepMs    int64                  `protobuf:"varint,13,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"` // the --backup-keep that it was made under. No schedule deletes it sooner, or at all if this is zero
+	// Once it has ended, for people who must tell production's sets from a drill's:
+	Line          uint64 `protobuf:"fixed64,14,opt,name=line,proto3" json:"line,omitempty"`     // of the cluster that made it, if that has shipped any history
+	Control       string `protobuf:"bytes,15,opt,name=control,proto3" json:"control,omitempty"` // the first of its control processes' addresses
+	Done          uint32 `protobuf:"varint,9,opt,name=done,proto3" json:"done,omitempty"`       // only in answers
+	Problem       string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"` // in the catalog, only of a set that has failed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +261,20 @@ func (x *BackupSet) GetKeepMs() int64 {
 		return x.KeepMs
 	}
 	return 0
+}
+
+func (x *BackupSet) GetLine() uint64 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *BackupSet) GetControl() string {
+	if x != nil {
+		return x.Control
+	}
+	return ""
 }
 
 func (x *BackupSet) GetDone() uint32 {
@@ -715,7 +732,7 @@ var File_backup_set_proto protoreflect.FileDescriptor
 
 const file_backup_set_proto_rawDesc = "" +
 	"\n" +
-	"\x10backup_set.proto\x12\vheatsink.v1\x1a\fbackup.proto\"\xd5\x03\n" +
+	"\x10backup_set.proto\x12\vheatsink.v1\x1a\fbackup.proto\"\x83\x04\n" +
 	"\tBackupSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
@@ -729,6 +746,8 @@ const file_backup_set_proto_rawDesc = "" +
 	"\bschedule\x18\v \x01(\x06R\bschedule\x12\x16\n" +
 	"\x06number\x18\f \x01(\x04R\x06number\x12\x17\n" +
 	"\akeep_ms\x18\r \x01(\x03R\x06keepMs\x12\x12\n" +
+	"\x04line\x18\x0e \x01(\x06R\x04line\x12\x18\n" +
+	"\acontrol\x18\x0f \x01(\tR\acontrol\x12\x12\n" +
 	"\x04done\x18\t \x01(\rR\x04done\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\"\\\n" +

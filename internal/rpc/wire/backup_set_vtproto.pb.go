@@ -36,6 +36,8 @@ func (m *BackupSet) CloneVT() *BackupSet {
 	r.Schedule = m.Schedule
 	r.Number = m.Number
 	r.KeepMs = m.KeepMs
+	r.Line = m.Line
+	r.Control = m.Control
 	r.Done = m.Done
 	r.Problem = m.Problem
 	if len(m.unknownFields) > 0 {
@@ -259,6 +261,12 @@ func (this *BackupSet) EqualVT(that *BackupSet) bool {
 		return false
 	}
 	if this.KeepMs != that.KeepMs {
+		return false
+	}
+	if this.Line != that.Line {
+		return false
+	}
+	if this.Control != that.Control {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -549,6 +557,19 @@ func (m *BackupSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Control) > 0 {
+		i -= len(m.Control)
+		copy(dAtA[i:], m.Control)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Control)))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if m.Line != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Line))
+		i--
+		dAtA[i] = 0x71
 	}
 	if m.KeepMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepMs))
@@ -1103,6 +1124,13 @@ func (m *BackupSet) SizeVT() (n int) {
 	if m.KeepMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepMs))
 	}
+	if m.Line != 0 {
+		n += 9
+	}
+	l = len(m.Control)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1595,6 +1623,48 @@ func (m *BackupSet) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Line", wireType)
+			}
+			m.Line = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Line = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Control", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Control = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

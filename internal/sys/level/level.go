@@ -72,6 +72,7 @@ const (
 	ClockSettings Level = 6 // an operator can set the cluster's clock, and a leader can withdraw a misdating
 
 	// Backups and restores.
+	SetMakers Level = 6 // a backup set says which cluster made it
 
 	// Deletions.
 	ClosingTables Level = 6 // a deletion waits for the table's history
@@ -172,6 +173,7 @@ var introduced = map[Level][]string{
 		"Ping.clock_us", "Ping.clock_setting", "NodeReport.clock", "NodeReportAck.clock", "Changes.clock", "Shipment.clock_setting", "ClusterStatus.clock_disputed_ms",
 
 		// Backups and restores.
+		"BackupSet.line", "BackupSet.control",
 		// Which cluster is meant. These need no gate: the catalog has nothing of them, and release 0.5 does without.
 		"TimelinesRequest.line", "TimelineList.clusters", "Transfer.line", "Transfer.round",
 
