@@ -84,6 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 	obs.Registry.MustRegister(observe.Condition("heatsink_router_out_of_touch", "1 while control doesn't answer.", backend.outOfTouch.Load))
 	obs.Registry.MustRegister(observe.ClockSkew(backend.date.Skew), observe.SecretsRevision(cluster.Revision))
 	aside := &aside{disperse: door.Disperse}
+	go dispatcher.WatchReach(behind, func(cutOff bool) { aside.look(cutOff, backend.outOfTouch.Load()) })
 	ready := func() error {
 		if ctx.Err() != nil {
 			return errStopping
@@ -98,7 +99,7 @@ func Run(ctx context.Context, cfg Config) error {
 		client.Reporter{
 			Role: wire.Process_ROUTER, Address: address, Ready: ready, Level: keeper, Traffic: recent.take,
 			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks, Cursor: backend.applied.Load, StreamLags: door.TakeStreamLags,
-			Lateness: dispatcher.Lateness, StandAside: aside.hear,
+			Lateness: dispatcher.Lateness, CutOff: aside.cutOff.Load, StandAside: aside.hear,
 		}.Run(behind, control)
 	})
 	reporting.Go(func() {

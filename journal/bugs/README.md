@@ -143,6 +143,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [H1000](h1000-a-new-secret-is-rejected.md) | a new secret was rejected at first, if its ID had been used before | fixed |
 | [H1001](h1001-slow-readers-stop-every-page.md) | four slow readers stopped every other table's pages | fixed |
 | [H1009](h1009-an-import-lists-the-whole-bucket.md) | importing one file made control list the whole bucket | fixed |
+| [H1028](h1028-a-router-without-nodes-stays-ready.md) | a router that reached no node kept its clients | fixed |
 | [H1010](h1010-an-odd-name-stops-an-import.md) | another object's odd name made an import fail | fixed |
 | [H1103](h1103-an-export-cant-be-imported.md) | an export with one unusual item couldn't be imported | fixed |
 

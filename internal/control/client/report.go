@@ -31,7 +31,8 @@ type Reporter struct {
 	StreamLags func() map[string]uint64 // since it was last called; nil for control
 	Cursor     func() uint64            // of the last changes that a router has acted on; nil for control
 	Lateness   func() time.Duration     // a router's; nil for control
-	StandAside func(bool)               // takes control's word on that; nil if Lateness is
+	CutOff     func() bool              // whether a router reaches no node; nil for control
+	StandAside func(bool)               // takes control's word on those two; nil if Lateness is
 }
 
 // Run reports until ctx ends. A router then says that it has stopped on purpose.
@@ -68,6 +69,7 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	if r.Lateness != nil {
 		report.LatenessNs = int64(r.Lateness())
 	}
+	report.CutOff = r.CutOff != nil && r.CutOff()
 	return report
 }
 

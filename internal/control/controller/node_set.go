@@ -130,6 +130,15 @@ func (ns *nodeSet) anyDown(now time.Duration) bool {
 	return false
 }
 
+func (ns *nodeSet) anyUp(now time.Duration) bool {
+	for _, n := range ns.byAddress {
+		if n.up(now) {
+			return true
+		}
+	}
+	return false
+}
+
 // review notices the nodes that have fallen silent.
 func (ns *nodeSet) review(now time.Duration) {
 	if ns.nearlyAllSilent(now) {

@@ -27,6 +27,7 @@ type process struct {
 	seconds float64       // that the traffic was counted over
 
 	promptness promptness
+	reach      reach
 }
 
 func (p *process) up(now time.Duration) bool { return p.heard > 0 && now-p.heard < silence }
@@ -42,7 +43,7 @@ type processSet struct {
 	out     *outbox
 }
 
-func (ps *processSet) heard(now time.Duration, report *wire.MemberReport) (standAside bool) {
+func (ps *processSet) heard(now time.Duration, report *wire.MemberReport, nodes *nodeSet) (standAside bool) {
 	address := report.Member.Address
 	ps.lags.hear(now, report.StreamLagsMs)
 	if report.Stopping {
@@ -57,9 +58,12 @@ func (ps *processSet) heard(now time.Duration, report *wire.MemberReport) (stand
 	}
 	p := &process{Process: report.Member, heard: max(1, now), traffic: report.Traffic, cursor: report.Cursor, seconds: float64(report.SpanMs) / 1000}
 	if was != nil {
-		p.promptness = was.promptness
+		p.promptness, p.reach = was.promptness, was.reach
 	}
 	ps.byAddress[address], p.promptness.lateness = p, time.Duration(report.LatenessNs)
+	if p.reach.hear(report.CutOff, report.CutOff && nodes.anyUp(now)); p.reach.none {
+		return ps.leavesToOthers(now, p)
+	}
 	return ps.standsAside(now, p)
 }
 
@@ -107,6 +111,9 @@ func (ps *processSet) describe(now time.Duration) (list []*wire.Process) {
 	}) {
 		d := p.CloneVT()
 		d.Up, d.SilentMs = p.up(now), uint64((now - p.heard).Milliseconds())
+		if p.reach.atFault() {
+			d.Waiting = cmp.Or(d.Waiting, "it reaches none of the storage nodes, though they are up")
+		}
 		list = append(list, d)
 	}
 	return list

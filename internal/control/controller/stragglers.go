@@ -62,10 +62,37 @@ func (ps *processSet) routersBesides(now time.Duration, one *process) (serving [
 		case p == one || p.Role != wire.Process_ROUTER || !p.up(now):
 		case now < p.promptness.asideUntil:
 			aside++
-		case p.Waiting == "":
+		case p.Waiting == "" && !p.reach.none:
 			serving = append(serving, p.promptness.lateness)
 		}
 	}
 	slices.Sort(serving)
 	return serving, aside
+}
+
+// A reach is what is known of a router's way to the nodes.
+type reach struct {
+	none    bool // by its latest report
+	reports int  // in a row that said so while control heard a node
+}
+
+func (r *reach) hear(none, nodesAreUp bool) {
+	if r.none, r.reports = none, r.reports+1; !none || !nodesAreUp {
+		r.reports = 0
+	}
+}
+
+// atFault waits for a few reports. By then the other routers have noticed too, if the fault is common to all.
+func (r reach) atFault() bool { return r.reports >= stragglerReports }
+
+// leavesToOthers judges a router that reaches no node. It serves nothing, so any number may stand aside, if one is left that does.
+func (ps *processSet) leavesToOthers(now time.Duration, p *process) bool {
+	if !p.reach.atFault() {
+		return false
+	}
+	if p.reach.reports == stragglerReports {
+		ps.history.note(wire.Event_MEMBER, "", "router %s reaches none of the storage nodes", p.Address)
+	}
+	serving, _ := ps.routersBesides(now, p)
+	return len(serving) > 0
 }

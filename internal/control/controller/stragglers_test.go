@@ -11,8 +11,9 @@ import (
 // routers report once a second. One that stands aside has no load, and so no lateness.
 type routers struct {
 	*world
-	late  []time.Duration // under load; one that is negative doesn't report
-	aside map[int]bool
+	late   []time.Duration // under load; one that is negative doesn't report
+	aside  map[int]bool
+	cutOff int // so many, from the first on, reach no node
 }
 
 func newRouters(t *testing.T, count int, late time.Duration) *routers {
@@ -29,7 +30,7 @@ func (r *routers) report(seconds int) (most int) {
 	for range seconds {
 		r.run(time.Second)
 		for i, late := range r.late {
-			report := &wire.MemberReport{Member: &wire.Process{Address: fmt.Sprint("router-", i)}, LatenessNs: int64(late)}
+			report := &wire.MemberReport{Member: &wire.Process{Address: fmt.Sprint("router-", i)}, LatenessNs: int64(late), CutOff: i < r.cutOff}
 			if r.aside[i] {
 				report.LatenessNs, report.Member.Waiting = 0, "standing aside"
 			}
@@ -109,4 +110,41 @@ func TestARouterThatStaysLateIsTriedLessAndLessOften(t *testing.T) {
 	r.report(int(longestAside / time.Second))
 	r.late[3] = time.Second
 	standsAsideFor(asideFor)
+}
+
+func TestARouterThatReachesNoNodeStandsAsideUnlessAllAreLikeIt(t *testing.T) {
+	r := newRouters(t, 3, 0)
+	want := func(when string, aside, waiting int) {
+		t.Helper()
+		r.report(stragglerReports + 1)
+		shown := 0
+		for _, p := range r.DescribeCluster(r.clock).Processes {
+			if p.State() == "waiting" {
+				shown++
+			}
+		}
+		if len(r.aside) != aside || shown != waiting {
+			t.Fatalf("%s: these stand aside: %v, and %d are shown as waiting", when, r.aside, shown)
+		}
+	}
+	r.cutOff = 1
+	want("one is cut off", 1, 1)
+	r.cutOff = 2
+	want("two are", 2, 2)
+	r.cutOff = 3
+	want("all are", 0, 3)
+	r.cutOff = 2
+	want("one is back", 2, 2)
+	r.late[2] = -1
+	r.report(int(silence / time.Second))
+	want("that one has died", 0, 2)
+	r.cutOff, r.late[2] = 0, 0
+	want("all are back", 0, 0)
+
+	for _, h := range r.hosts {
+		h.down = true
+	}
+	r.report(int(silence/time.Second) + 1)
+	r.cutOff = 2 // the third has yet to notice
+	want("every node is down", 0, 0)
 }

@@ -21,7 +21,7 @@ func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) 
 	if report.Cluster != 0 && report.Cluster != s.Escrow.record.Origin { // another cluster's level must not become this one's
 		report.Member.Levels = &wire.Levels{Newest: report.Member.Levels.GetNewest()}
 	}
-	standAside = s.processes.heard(now, report)
+	standAside = s.processes.heard(now, report, s.nodes)
 	s.history.add(report.Traffic)
 	for _, part := range report.Traffic.GetTables() {
 		if t := s.tables.byName[part.Table]; t != nil {

@@ -331,6 +331,7 @@ type MemberReport struct {
 	Cursor        uint64                 `protobuf:"varint,50,opt,name=cursor,proto3" json:"cursor,omitempty"`                                                                                                              // of the last Changes that a router has acted on
 	StreamLagsMs  map[string]uint64      `protobuf:"bytes,152,rep,name=stream_lags_ms,json=streamLagsMs,proto3" json:"stream_lags_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by table: how far behind its consumers have been, for the worst
 	LatenessNs    int64                  `protobuf:"varint,100,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"`                                                                                   // what a router's own delays and its network's add to its round trips
+	CutOff        bool                   `protobuf:"varint,101,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                                                                                               // a router reaches no node at all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +434,13 @@ func (x *MemberReport) GetLatenessNs() int64 {
 		return x.LatenessNs
 	}
 	return 0
+}
+
+func (x *MemberReport) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 type MemberReportAck struct {
@@ -952,7 +960,7 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x01R\brequests\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x01R\arefused\"\xcf\x03\n" +
+	"\arefused\x18\x05 \x01(\x01R\arefused\"\xe8\x03\n" +
 	"\fMemberReport\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x19\n" +
 	"\acluster\x18\x80\x01 \x01(\x06R\acluster\x12\x1a\n" +
@@ -965,7 +973,8 @@ const file_traffic_proto_rawDesc = "" +
 	"\x06cursor\x182 \x01(\x04R\x06cursor\x12R\n" +
 	"\x0estream_lags_ms\x18\x98\x01 \x03(\v2+.heatsink.v1.MemberReport.StreamLagsMsEntryR\fstreamLagsMs\x12\x1f\n" +
 	"\vlateness_ns\x18d \x01(\x03R\n" +
-	"latenessNs\x1a?\n" +
+	"latenessNs\x12\x17\n" +
+	"\acut_off\x18e \x01(\bR\x06cutOff\x1a?\n" +
 	"\x11StreamLagsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x16\x10\x17\"c\n" +

@@ -112,6 +112,7 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.Traffic = m.Traffic.CloneVT()
 	r.Cursor = m.Cursor
 	r.LatenessNs = m.LatenessNs
+	r.CutOff = m.CutOff
 	if rhs := m.OutOfReach; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -469,6 +470,9 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		return false
 	}
 	if this.LatenessNs != that.LatenessNs {
+		return false
+	}
+	if this.CutOff != that.CutOff {
 		return false
 	}
 	if this.Cluster != that.Cluster {
@@ -990,6 +994,18 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x81
+	}
+	if m.CutOff {
+		i--
+		if m.CutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.LatenessNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatenessNs))
@@ -1639,6 +1655,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.LatenessNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatenessNs))
+	}
+	if m.CutOff {
+		n += 3
 	}
 	if m.Cluster != 0 {
 		n += 10
@@ -2556,6 +2575,26 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutOff = bool(v != 0)
 		case 128:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)

@@ -164,6 +164,9 @@ var introduced = map[Level][]string{
 		"DenialsCommand.Block.has_tries", "INSTALMENT", "ReadResult.owed_units",
 		"HistoryState.former", "HistoryState.outlived_us", "HistoryResult.outlived",
 
+		// Readiness, which needs no gate: nothing of it is stored, and release 0.5 does without.
+		"MemberReport.cut_off",
+
 		// Admission.
 		"FeedPart.of_hot_keys", "Step.of_hot_key",
 
