@@ -180,7 +180,7 @@ func (f folder) Names(ctx context.Context, under string, enough int, prefixes ..
 	if err != nil {
 		return nil, unlessMissing(err)
 	}
-	defer dir.Close()
+	defer func() { _ = dir.Close() }() // it was only read
 	for ctx.Err() == nil {
 		entries, err := dir.ReadDir(1024)
 		if err == io.EOF {

@@ -111,20 +111,21 @@ func TestAFailedBackupHoldsNothingUp(t *testing.T) {
 	w.must(w.DeleteTable(w.clock, w.call(), "players"))
 }
 
-// D281. The catalog may not know how far the set had got.
-func TestDeletingAFailedSetDeletesEveryMember(t *testing.T) {
+// D281 and D1240. The members of one that has failed may be those of the cluster from which this one was copied.
+func TestDeletingASetDeletesItsMembersUnlessAnotherFoundingBeganIt(t *testing.T) {
 	for _, founded := range []bool{false, true} {
 		w := newWorld(t, 3)
 		w.activeTable("players", 1)
 		w.beginWork()
-		set, want := w.BackupSets.Current(), uint32(1)
+		set := w.BackupSets.Current()
 		if founded {
 			w.goBack(w.catalog)
 			w.wantWorkToHaveFailed()
-			set, want = w.BackupSets.Failed()[0], 3
+			set = w.BackupSets.Failed()[0]
 		}
 		wantCode(t, "deleting it", w.BackupSets.Delete(w.clock, set), codes.OK)
-		if got := w.BackupSets.Current(); got.Tables != want || got.Started != 0 || got.Problem != "" || len(w.BackupSets.Failed()) > 0 {
+		got := w.BackupSets.Current()
+		if (got == nil) != founded || got != nil && (got.Tables != 1 || got.Started != 0 || got.Problem != "") || len(w.BackupSets.Failed()) > 0 {
 			t.Errorf("after a founding: %t: the sets are %v", founded, w.BackupSets.record)
 		}
 	}
