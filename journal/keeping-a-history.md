@@ -8,7 +8,7 @@ A partition's state has a hybrid logical clock. The leader puts a date in a comm
 
 We first meant to date every command, since any table may hold a transaction's anchor. But only transactions carry order from one table to another. So a table without a stream dates only locks, decisions that leave a commitment, and commits. Its other writes log no further byte, and its state doesn't grow. Nothing is dated below level 5, so replicas of release 0.4 agree with these.
 
-The date is the median of the group's wall clocks. Timestamps never fall, so the design held it within a day of a date that has surely passed. That went wrong twice:
+The date now comes from [one clock](one-clock-for-writes.md), and what follows holds only for a group that lacks that. It was the median of the group's wall clocks. Timestamps never fall, so the design held it within a day of a date that has surely passed. That went wrong twice:
 
 - For a few seconds after a boot none is known, and we used the last timestamp in its place. That bounds nothing, since each write then gains a day, and it would date an idle partition's next record days early.
 - That date stands still while every machine is off. After a weekend, right clocks gave wrong dates until an operator ran `trust-clocks`.
