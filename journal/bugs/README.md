@@ -528,6 +528,24 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D1001](d1001-a-second-cluster-takes-in-the-firsts-nodes.md) | after a mistaken `found`, the second cluster took in the first one's nodes, and the runbook then emptied them | fixed |
 | [D1002](d1002-found-beside-running-nodes.md) | `found` founded a second cluster beside running nodes that had data | fixed |
 
+**Found in 0.5: full disks, thousands of partitions, wide shards and the console**
+
+| | what happened | state |
+|---|---|---|
+| [F1010](f1010-one-consumer-fills-the-network.md) | one consumer of a wide shard moves 17 times what it reads, and slows another table's writes tenfold | open |
+| [H1018](h1018-snapshots-fill-the-disk-together.md) | a returning node never catches up, because its snapshots fill its disk together | open |
+| [H1019](h1019-moves-ignore-writes-results.md) | a move ignores the stored results of writes, and fills its target's disk again and again | open |
+| [H1020](h1020-a-refill-onto-a-full-disk-is-never-moved.md) | a refill onto a disk without room is never moved elsewhere, even by `drain` | open |
+| [H1021](h1021-one-partition-holds-a-whole-stream.md) | a stream's records never split a partition, so writes stop while most disks are empty | open |
+| [H1022](h1022-lowering-the-retention-frees-nothing.md) | lowering a stream's retention can free nothing for 68 minutes | open |
+| [H1023](h1023-many-replicas-never-settle.md) | nodes with tens of thousands of replicas never elect leaders again, even with no load | open |
+| [H1024](h1024-many-partitions-throttle-their-node.md) | a table with 3,000 leaders on a node serves 100 reads a second, and can't be scanned | open |
+| [H1025](h1025-compare-stops-service.md) | `heatsink compare` stalls every table on nodes with thousands of partitions | open |
+| [H1026](h1026-a-wide-shard-stalls.md) | with one node of three down, a stream's shard of over 64 partitions can't be read | open |
+| [H1027](h1027-full-disks-stop-a-stream.md) | on disks that are quite full, a stream can't be read, and is said to be read too fast | open |
+| [H1101](h1101-a-restore-fills-the-disks.md) | a restore that doesn't fit fills the disks, and other tables' writes are refused | open |
+| [H1380](h1380-the-consoles-faults.md) | the console hides long names, leaves out reasons, and shows a few wrong figures | open |
+
 **Tools**
 
 | | what happened | state |
