@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,21 +10,18 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/google/uuid"
 
 	"heatsink/internal/cli/cluster"
 )
 
 // relay stands before a site's router, and returns its URL. It shows each call to the function, which may serve it.
-func (s site) relay(serve func(call string, body []byte, pass func() []byte) []byte) string {
+func (s site) relay(serve func(call string, pass func() []byte) []byte) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.address()})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, call, _ := strings.Cut(r.Header.Get("X-Amz-Target"), ".")
-		body, _ := io.ReadAll(r.Body)
 		answer := httptest.NewRecorder()
-		text := serve(call, body, func() []byte {
-			r.Body = io.NopCloser(bytes.NewReader(body))
+		text := serve(call, func() []byte {
 			proxy.ServeHTTP(answer, r)
 			return answer.Body.Bytes()
 		})
@@ -36,11 +32,24 @@ func (s site) relay(serve func(call string, body []byte, pass func() []byte) []b
 	return server.URL
 }
 
+// relayUntil is a relay that never answers one kind of call, but tells of it.
+func (s site) relayUntil(last string, reached chan<- struct{}) string {
+	return s.relay(func(call string, pass func() []byte) []byte {
+		if call != last {
+			return pass()
+		}
+		select {
+		case reached <- struct{}{}:
+		case <-s.t.Context().Done():
+		}
+		<-s.t.Context().Done()
+		return nil
+	})
+}
+
 // followedSites have a table of scores, which has been followed until it was ready.
 func followedSites(t *testing.T) (from, to site) {
-	from, to = twoSites(t)
-	from.createTable("scores", 1)
-	from.setStream("scores", types.StreamViewTypeNewImage)
+	from, to = streamingSites(t)
 	to.follow(from, from.address()).says(": ready").kill()
 	return from, to
 }
@@ -51,7 +60,7 @@ func TestTheSourcesLastWriteIsNotAppliedAgain(t *testing.T) {
 	from, to := followedSites(t)
 	var dated string
 	var last sync.Once
-	source := from.relay(func(call string, _ []byte, pass func() []byte) []byte {
+	source := from.relay(func(call string, pass func() []byte) []byte {
 		if call == "TagResource" {
 			last.Do(func() {
 				dated = uuid.Must(uuid.NewV7()).String()
@@ -82,7 +91,7 @@ func TestACutoverDoesNotTakeARoutersWordThatAStreamIsEnabled(t *testing.T) {
 	want := from.fill("scores", scores(3))
 	var mu sync.Mutex
 	stale := 0 // listings
-	source := from.relay(func(call string, _ []byte, pass func() []byte) []byte {
+	source := from.relay(func(call string, pass func() []byte) []byte {
 		text := pass()
 		mu.Lock()
 		defer mu.Unlock()
@@ -107,17 +116,7 @@ func TestACutoverThatIsKilledWhileItComparesGoesOn(t *testing.T) {
 	standby.ends(false, "has been disabled")
 	want := from.fill("scores", scores(3))
 	comparing := make(chan struct{})
-	first := to.follow(from, from.address(), "--cutover", "--endpoints", to.relay(func(call string, _ []byte, pass func() []byte) []byte {
-		if call != "Scan" { // of the copy, which follows the source's
-			return pass()
-		}
-		select {
-		case comparing <- struct{}{}:
-		case <-t.Context().Done():
-		}
-		<-t.Context().Done()
-		return nil
-	}))
+	first := to.follow(from, from.address(), "--cutover", "--endpoints", to.relayUntil("Scan", comparing)) // of the copy, which follows the source's
 	<-comparing
 	first.kill()
 	to.follow(from, from.address(), "--cutover").ends(true, "caught up")

@@ -23,7 +23,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/google/uuid"
@@ -31,7 +30,6 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/cli/importer"
 	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/sys/wait"
 )
@@ -645,22 +643,7 @@ func TestAStandbyGainsWhatItsSourceDoes(t *testing.T) {
 		check(t, from.call("UpdateTable", fmt.Sprintf(`{"TableName":%q,%s}`, table, change), nil))
 	}
 	from.setStream("scores", types.StreamViewTypeNewImage)
-	source, err := importer.NewSource(from.address(), "", aws.Credentials{AccessKeyID: from.Manifest().AccessKey, SecretAccessKey: from.Manifest().SecretKey})
-	check(t, err)
-	job := &importer.Follow{All: true, SurveyEvery: 500 * time.Millisecond, Note: func(table, news string) { t.Log(table, news) }}
-	job.From, job.To, job.Checkpoints, job.Budget = source, to.operator, t.TempDir(), 20_000
-	plans, err := job.Survey(to.ctx, nil)
-	check(t, err)
-	ctx, stop := context.WithCancel(to.ctx)
-	var following sync.WaitGroup
-	following.Go(func() { _ = job.Run(ctx, plans) })
-	defer following.Wait()
-	defer stop()
-	awaitReady := func(n int) {
-		to.await("the tables are ready", func() bool {
-			return len(slices.DeleteFunc(job.Standings(), func(s importer.Standing) bool { return !s.Ready })) == n
-		})
-	}
+	awaitReady := to.standBy(from).awaitReady
 	awaitReady(1)
 
 	check(t, from.call("CreateTable", `{"TableName":"new","BillingMode":"PAY_PER_REQUEST","KeySchema":[{"AttributeName":"pk","KeyType":"HASH"},{"AttributeName":"sk","KeyType":"RANGE"}],

@@ -28,7 +28,9 @@ type standIn struct {
 	calls     int
 	disabled  bool
 	replicas  []object
-	busy      bool // it is written to whenever it is read, so that no pause of the test makes it seem idle
+	expiresBy string
+	denied    string // a call
+	busy      bool   // it is written to whenever it is read, so that no pause of the test makes it seem idle
 }
 
 type standInShard struct {
@@ -127,6 +129,12 @@ func (s *standIn) answer(call string, in standInRequest) any {
 		return standInError("LimitExceededException")
 	}
 	switch call {
+	case s.denied:
+		return standInError("AccessDeniedException")
+	case "ListTables":
+		return object{"TableNames": []string{"scores"}}
+	case "DescribeTimeToLive":
+		return object{"TimeToLiveDescription": object{"TimeToLiveStatus": map[bool]string{false: "DISABLED", true: "ENABLED"}[s.expiresBy != ""], "AttributeName": s.expiresBy}}
 	case "DescribeTable":
 		return object{"Table": object{
 			"TableId": "1", "Replicas": s.replicas, "TableStatus": "ACTIVE", "LatestStreamArn": "arn:aws:dynamodb:eu-west-1:1:table/scores/stream/1",

@@ -99,11 +99,12 @@ func forFilling(writeBudget int64) units { return units{writeBudget / 2, writeBu
 func budgetToFill(total, most int64) int64 { return min(2*min(total, 1000)+total/10, most) }
 
 // A budgeted is a table or a global index whose budgets an import raises, and then settles at its source's.
-// It keeps nothing between runs, since any run can tell the budgets that an import may have set. Any other is an operator's, and stays.
+// It keeps nothing between runs, since any run can tell the budgets that an import may have set. Any other is an operator's, and stays,
+// unless the table is followed.
 type budgeted struct {
 	source, now budgets
 	fills       []int64 // the write budgets that the import's runs have asked for
-	follows     bool    // the source may have grown since, so a budget below its own is raised too
+	follows     bool    // its source's may change at any time, so every budget is the import's to set
 	set         func(context.Context, billing) (budgets, error)
 }
 
@@ -117,8 +118,7 @@ func (b *budgeted) least(side int) int64 {
 
 func (b *budgeted) isOurs(side int) bool {
 	own, now := b.source.billing(), b.now.billing()
-	return now.OnDemand == own.OnDemand && (now.Units[side] == own.Units[side] || now.Units[side] == b.least(side) ||
-		b.follows && now.Units[side] != noLimit && now.Units[side] < own.Units[side] ||
+	return now.OnDemand == own.OnDemand && (b.follows || now.Units[side] == own.Units[side] || now.Units[side] == b.least(side) ||
 		slices.ContainsFunc(b.fills, func(fill int64) bool { return now.Units[side] == forFilling(fill)[side] }))
 }
 
@@ -146,6 +146,26 @@ func (b *budgeted) raise(ctx context.Context, to units) error {
 		}
 		return now
 	})
+}
+
+// follow gives it its source's budgets, or more if that is asked for. It may be opened at any moment, so it is given no limit that could be below the cluster's default.
+func (b *budgeted) follow(ctx context.Context, atLeast units) error {
+	err := b.change(ctx, func(side int, now int64) int64 {
+		own, sure := b.source.billing().Units[side], b.now.sure()[side]
+		lowDefault := now == noLimit && sure < (units{wire.NewTableReads, wire.NewTableWrites})[side]
+		if own == noLimit && atLeast[side] <= wire.DefaultBudget && !lowDefault {
+			return noLimit
+		} else if wanted := max(own, atLeast[side], b.least(side)); wanted > sure {
+			return wanted
+		}
+		return now
+	})
+	if err != nil {
+		return err
+	} else if atLeast != (units{}) {
+		return b.warmUp(ctx)
+	}
+	return b.settle(ctx)
 }
 
 // warmUp keeps an on-demand table ready for what its source has come to serve. Only a limit could otherwise make sure of that.

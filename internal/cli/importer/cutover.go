@@ -47,16 +47,9 @@ func (f *Follow) Cutover(ctx context.Context, plans []*Plan) error {
 	if err := each(func(t *follower) error { return t.claimTable(ctx) }); err != nil {
 		return err
 	}
-	unseen, err := f.drain(ctx, names, tables)
-	if err != nil {
+	if err := f.finishItems(ctx, names, tables); err != nil {
 		return err
-	}
-	if err := eachTable(names, changesAtOnce, func(i int) error {
-		if !unseen[i] && tables[i].saved.Pass == compared {
-			return nil
-		}
-		return tables[i].explain(ctx, tables[i].compareStopped(ctx))
-	}); err != nil {
+	} else if err := each(func(t *follower) error { return t.takeLastSettings(ctx) }); err != nil {
 		return err
 	}
 	return each(func(t *follower) error {
@@ -67,6 +60,27 @@ func (f *Follow) Cutover(ctx context.Context, plans []*Plan) error {
 			return err
 		}
 		return os.Remove(t.checkpointPath(t.table.TableID, t.claim.run))
+	})
+}
+
+// finishItems leaves each table with its source's last items. Meanwhile their budgets are raised as they need.
+func (f *Follow) finishItems(ctx context.Context, names []string, tables []*follower) error {
+	keeping, stop := context.WithCancel(ctx)
+	var keepers sync.WaitGroup
+	defer keepers.Wait()
+	defer stop()
+	for _, t := range tables {
+		keepers.Go(func() { _ = t.keepSettings(keeping) }) // the table's next step meets the same error
+	}
+	unseen, err := f.drain(ctx, names, tables)
+	if err != nil {
+		return err
+	}
+	return eachTable(names, changesAtOnce, func(i int) error {
+		if !unseen[i] && tables[i].saved.Pass == compared {
+			return nil
+		}
+		return tables[i].explain(ctx, tables[i].compareStopped(ctx))
 	})
 }
 
@@ -118,7 +132,9 @@ func (t *follower) prepareCutover(ctx context.Context) error {
 	case saved.Pass != compared && streaming: // without a stream, only a cutover can compare it
 		return errors.New(`it is being verified: run this without --cutover until it says "ready, and verified"`)
 	}
-	t.ready.Store(true)
+	if t.ready.Store(true); t.marks[wire.StandbyTag] != wire.StandbyReady {
+		t.job.note(t.name, "it had stopped being followed, so it has more to catch up with")
+	}
 	return t.CanBeCutOver()
 }
 
@@ -136,7 +152,7 @@ func (f *Follow) drain(ctx context.Context, names []string, tables []*follower) 
 	}
 	var quiet time.Time
 	all.Go(func() error {
-		if err := eachTable(names, changesAtOnce, func(i int) error { return tables[i].catchUp(draining, 0) }); err != nil {
+		if err := eachTable(names, changesAtOnce, func(i int) error { return tables[i].awaitSettings(draining) }); err != nil {
 			return err
 		}
 		f.awaitQuiet(draining, tables)
@@ -160,6 +176,24 @@ func (f *Follow) drain(ctx context.Context, names []string, tables []*follower) 
 	}), err)
 }
 
+// awaitSettings comes before the source is changed. A table that is yet to be compared gets its indexes after that.
+func (t *follower) awaitSettings(ctx context.Context) error {
+	if t.saved.Pass != compared {
+		return nil
+	}
+	return t.converge(ctx)
+}
+
+// takeLastSettings is for a table that has its last items, and whose settings nothing else is changing.
+func (t *follower) takeLastSettings(ctx context.Context) error {
+	p, err := t.survey(ctx)
+	if err != nil {
+		return err
+	}
+	t.Plan = p
+	return t.converge(ctx)
+}
+
 // awaitQuiet keeps a cutover from ending the streams of tables that are plainly in use. It returns when it last looked.
 func (f *Follow) awaitQuiet(ctx context.Context, tables []*follower) time.Time {
 	for began := time.Now(); wait.For(ctx, firstPause); {
@@ -179,12 +213,12 @@ func (f *Follow) awaitQuiet(ctx context.Context, tables []*follower) time.Time {
 
 // closeSource has a source that is Heatsink's refuse all further writes, so that a writer which was overlooked loses none.
 func (t *follower) closeSource(ctx context.Context) error {
-	if !t.heatsinks || t.sealed() {
+	if !t.first.heatsinks || t.sealed() {
 		return nil
 	}
 	value := rand.Text()
 	var closed description
-	err := call(ctx, t.job.source(), "TagResource", object{"ResourceArn": t.description.TableArn, "Tags": []request.Tag{{Key: wire.ClosedTag, Value: &value}}}, new(object))
+	err := call(ctx, t.job.source(), "TagResource", object{"ResourceArn": t.first.description.TableArn, "Tags": []request.Tag{{Key: wire.ClosedTag, Value: &value}}}, new(object))
 	if err == nil {
 		t.closedBy = value
 		t.job.note(t.name, "the source's table now refuses writes, for as long as it has the tag "+wire.ClosedTag)
@@ -229,13 +263,10 @@ func (t *follower) disableStream(ctx context.Context) (unseen bool, _ error) {
 func (t *follower) compareStopped(ctx context.Context) error {
 	t.job.note(t.name, "its stream had been disabled already, so every item is being compared")
 	for range 2 {
-		t.saved.Pass, t.saved.Cursors, t.lastWritten = checking, nil, time.Now()
-		if err := t.surveyAgain(ctx); err != nil {
+		t.locked(func() { t.saved.Pass, t.saved.Cursors = checking, nil })
+		t.lastWritten = time.Now()
+		if mended, err := t.compare(ctx); err != nil || mended == 0 {
 			return err
-		} else if mended, err := t.compare(ctx); err != nil {
-			return err
-		} else if mended == 0 {
-			return t.equip(ctx)
 		}
 	}
 	return errStillWritten

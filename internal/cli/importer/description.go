@@ -112,9 +112,14 @@ func (d description) globalIndex(name string) *globalIndex {
 // contradicts reports whether a global index of one table has another definition in the other.
 func (d description) contradicts(other description) bool {
 	return slices.ContainsFunc(d.GlobalSecondaryIndexes, func(g globalIndex) bool {
-		twin := other.globalIndex(g.IndexName)
-		return twin != nil && !(reflect.DeepEqual(g.normal(), twin.normal()) && slices.Equal(d.attributesOf(g.KeySchema), other.attributesOf(g.KeySchema)))
+		return other.globalIndex(g.IndexName) != nil && !other.hasIndex(d, g)
 	})
+}
+
+// hasIndex reports whether it has one that is defined just like the other table's.
+func (d description) hasIndex(other description, g globalIndex) bool {
+	twin := d.globalIndex(g.IndexName)
+	return twin != nil && reflect.DeepEqual(g.normal(), twin.normal()) && slices.Equal(d.attributesOf(g.KeySchema), other.attributesOf(g.KeySchema))
 }
 
 func describe(ctx context.Context, c Caller, table string) (description, error) {

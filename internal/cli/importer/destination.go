@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -71,7 +72,7 @@ func (d *destination) find(ctx context.Context) (err error) {
 	default:
 		return fmt.Errorf("%w. It isn't being imported, and no checkpoint here says that it came from this source. To import it, delete it first", errExists)
 	}
-	if !d.table.equal(d.description.schema) || d.stage == begun && d.table.contradicts(d.description) {
+	if !d.table.equal(d.description.schema) || d.stage == begun && !d.follows && d.table.contradicts(d.description) {
 		return errors.New("an earlier run made the table with other keys or indexes: delete it to start again")
 	}
 	return nil
@@ -101,10 +102,6 @@ func (d *destination) begin(ctx context.Context, fill int64) error {
 	if err := d.takeOver(ctx, fill); err != nil {
 		return err
 	}
-	return d.raise(ctx, fill)
-}
-
-func (d *destination) raise(ctx context.Context, fill int64) error {
 	d.fill = fill
 	return d.budgets().raise(ctx, forFilling(fill))
 }
@@ -236,6 +233,19 @@ func (d *destination) addTags(ctx context.Context) error {
 	return err
 }
 
+// dropTags removes those that the source lacks, but not the import's own, or the one that closes a table.
+func (d *destination) dropTags(ctx context.Context) error {
+	own, err := listTags(ctx, d.to, d.table.TableArn)
+	for _, tag := range d.tags {
+		delete(own, tag.Key)
+	}
+	extra := slices.DeleteFunc(slices.Sorted(maps.Keys(own)), wire.IsImportTag)
+	if err != nil || len(extra) == 0 || d.tagsUnread {
+		return err
+	}
+	return d.change(ctx, "UntagResource", object{"ResourceArn": d.table.TableArn, "TagKeys": extra})
+}
+
 func (d *destination) protect(ctx context.Context) error {
 	if !d.description.DeletionProtectionEnabled || d.table.DeletionProtectionEnabled {
 		return nil
@@ -244,7 +254,7 @@ func (d *destination) protect(ctx context.Context) error {
 }
 
 func (d *destination) startExpiry(ctx context.Context) error {
-	if d.expiresBy == "" && !d.follows {
+	if d.expiresBy == "" && (!d.follows || d.expiryUnread) {
 		return nil
 	}
 	set := func(attribute string, enabled bool) error {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/cli/client"
 	"heatsink/internal/sys/wait"
 )
 
@@ -87,6 +88,7 @@ func (f *Follow) enlist(plans []*Plan) (names []string, tables []*follower, _ er
 	for _, p := range plans {
 		if p != nil {
 			f.tables[p.Name] = f.of(p)
+			f.tables[p.Name].named = p.Lost // by the caller
 			names, tables = append(names, p.Name), append(tables, f.tables[p.Name])
 		}
 	}
@@ -167,20 +169,23 @@ func (f *Follow) stop(ctx context.Context, table string, err error) {
 }
 
 // watchForTables also tries again those that this run has never claimed, such as a new one whose stream was yet to be enabled.
+// One that the source has made again is among them, and is refused until the operator has deleted the old copy.
 func (f *Follow) watchForTables(ctx context.Context, found chan<- *follower) {
 	for wait.For(ctx, f.SurveyEvery) {
-		names, _ := listTables(ctx, f.source()) // the next listing may do better
+		names, err := listTables(ctx, f.source())
+		if err == nil { // or else the next listing may do better
+			f.forgetDeleted(ctx, names)
+		}
 		for _, name := range names {
-			var due bool
-			f.locked(func() {
-				t := f.tables[name]
-				due = t == nil || f.stopped[name] != nil && t.claim == nil
-			})
-			if !due {
+			var old *follower
+			var stopped bool
+			if f.locked(func() { old, stopped = f.tables[name], f.stopped[name] != nil }); old != nil && !stopped {
 				continue
 			}
 			p, err := survey(ctx, f.source(), name)
-			if err != nil {
+			if old != nil && old.claim != nil && (err != nil || old.isOf(p)) {
+				continue
+			} else if err != nil {
 				f.stop(ctx, name, err)
 				continue
 			}
@@ -190,6 +195,17 @@ func (f *Follow) watchForTables(ctx context.Context, found chan<- *follower) {
 			case found <- t:
 			case <-ctx.Done():
 			}
+		}
+	}
+}
+
+// forgetDeleted is for the tables that have stopped, and that neither end has any more.
+func (f *Follow) forgetDeleted(ctx context.Context, listed []string) {
+	for _, s := range f.Standings() {
+		if !s.Stopped || slices.Contains(listed, s.Table) {
+			continue
+		} else if _, err := describe(ctx, f.To, s.Table); client.IsType(err, "ResourceNotFoundException") {
+			f.locked(func() { delete(f.tables, s.Table); delete(f.stopped, s.Table); delete(f.noted, s.Table) })
 		}
 	}
 }

@@ -6,11 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,20 +16,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"heatsink/internal/cli/client"
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
-	"heatsink/internal/sys/wait"
 )
 
 // A follower keeps one table equal to its source. The stream is applied from before the first scan, since that may outlast its records.
 type follower struct {
 	job *Follow
-	*destination
-	name   string // for the stream's goroutines, since the plan is replaced
+	reconciler
+	name   string
+	first  *Plan // as the run found the source. The reconciler's is replaced
 	schema item.Schema
 	stream *stream
+
+	closedBy string // the value of the source's wire.ClosedTag
 
 	mu      sync.Mutex // for the checkpoint
 	saving  sync.Mutex
@@ -44,13 +43,13 @@ type follower struct {
 }
 
 func (f *Follow) of(p *Plan) *follower {
-	return &follower{job: f, name: p.Name, pressed: make(chan struct{}, 1), destination: &destination{
+	return &follower{job: f, name: p.Name, first: p, closedBy: p.closedBy, pressed: make(chan struct{}, 1), reconciler: reconciler{destination: &destination{
 		Plan: p, to: insistentTarget{f.To, &f.Refusals}, digest: "stream-" + f.identify(p), follows: true,
 		// Each run has a file of its own, or one that woke from a pause could put the next one's back.
 		checkpointPath: func(tableID, run string) string {
 			return filepath.Join(f.Checkpoints, url.PathEscape(tableID+strings.Replace(run, wire.ImportRunTag, ".", 1))+".json")
 		},
-	}}
+	}}}
 }
 
 // Followable returns what keeps the source's stream from being followed, if anything.
@@ -65,7 +64,7 @@ func (p *Plan) Followable() error {
 	return nil
 }
 
-// prepare finds whatever forbids following the table, and changes nothing.
+// prepare finds whatever forbids following the table. It changes nothing, but that a standby whose stream has ended is no longer ready.
 func (t *follower) prepare(ctx context.Context) error {
 	if err := t.find(ctx); err != nil {
 		return err
@@ -73,7 +72,11 @@ func (t *follower) prepare(ctx context.Context) error {
 		return errors.New("it has been cut over already. To follow it again, delete it in this cluster")
 	}
 	_, err := t.checkpointOf(withPrefix(t.marks, wire.ImportRunTag))
-	return cmp.Or(t.Followable(), err)
+	unfit := t.Followable()
+	if unfit != nil && t.marks[wire.StandbyTag] == wire.StandbyReady {
+		unfit = errors.Join(unfit, (&claim{to: t.to, arn: t.table.TableArn}).tag(ctx, wire.StandbyTag, wire.StandbyStale))
+	}
+	return cmp.Or(unfit, err)
 }
 
 // claimTable leaves the table this run's, and the stream ready to run.
@@ -159,18 +162,8 @@ var errStreamEnded = errors.New("its stream has been disabled, so later changes 
 func (t *follower) follow(ctx context.Context) error {
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return cmp.Or(t.stream.run(ctx), errStreamEnded) })
-	both.Go(func() error {
-		if err := t.becomeReady(ctx); err != nil {
-			return err
-		}
-		for {
-			// The items matter more than the settings, and the stream tells of a source that is gone.
-			t.noteRejected(t.catchUp(ctx, t.job.SurveyEvery/2+rand.N(t.job.SurveyEvery/2)))
-			if err := cmp.Or(ctx.Err(), t.saveShared(), t.claim.check(ctx, time.Now())); err != nil {
-				return err
-			}
-		}
-	})
+	both.Go(func() error { return t.keepSettings(ctx) })
+	both.Go(func() error { return t.becomeReady(ctx) })
 	return both.Wait()
 }
 
@@ -184,79 +177,29 @@ func (t *follower) becomeReady(ctx context.Context) error {
 		}
 		news = fmt.Sprintf("ready, and verified: %d items differed from the source's, and were mended", mended)
 	}
-	if err := t.catchUp(ctx, 0); err != nil {
+	if err := t.converge(ctx); err != nil {
 		return err
 	} else if err := t.mark(ctx, wire.StandbyReady); err != nil {
 		return err
 	}
 	t.ready.Store(true)
-	if err := t.CanBeCutOver(); err != nil {
+	if err := t.first.CanBeCutOver(); err != nil {
 		news += ", but only as a standby: " + err.Error()
 	}
 	t.job.note(t.name, news)
 	return nil
 }
 
-// catchUp lets some time pass, waits for the stream, and gives the table its source's settings.
-// Until then it raises the budget of a table whose writes are slow: at its source's own, a backlog might never shrink.
-func (t *follower) catchUp(ctx context.Context, after time.Duration) error {
-	caughtUp := make(chan error, 1)
-	go func() {
-		wait.For(ctx, after)
-		caughtUp <- t.stream.await(ctx)
-	}()
-	for {
-		select {
-		case <-t.pressed:
-			if own := t.description.billing().Units[writes]; 2*own > t.job.smallFill() {
-				t.noteRejected(t.raise(ctx, t.job.Budget))
-			} else if own != noLimit { // or else it has the cluster's default, which is likely more than either
-				t.noteRejected(t.raise(ctx, t.job.smallFill()))
-			}
-		case err := <-caughtUp:
-			if err == nil && after > 0 {
-				err = t.surveyAgain(ctx)
-			}
-			if err == nil {
-				err = t.equip(ctx)
-			}
-			t.noteRejected(nil)
-			return err
-		}
-	}
-}
-
-func (t *follower) noteRejected(err error) {
-	if err != nil && !errors.Is(err, context.Canceled) {
-		t.rejected = append(t.rejected, fmt.Sprintf("some of its settings (%v)", err))
-	}
-	if lost := slices.Compact(t.rejected); len(lost) > 0 {
-		t.job.note(t.name, "it is WITHOUT "+strings.Join(lost, ", or "))
-	}
-	t.rejected = nil
-}
-
-var errSourceGone = errors.New(`it has been deleted at the source. This cluster's table is as it was then: open it with "heatsink promote", or delete it`)
-
-// surveyAgain brings the plan up to date.
-func (t *follower) surveyAgain(ctx context.Context) error {
-	p, err := survey(ctx, t.job.source(), t.name)
-	if client.IsType(err, "ResourceNotFoundException") || errors.Is(err, errDeleting) || err == nil && t.job.identify(p) != t.job.identify(t.Plan) {
-		return errSourceGone
-	} else if err == nil {
-		t.Plan = p
-	}
-	return err
-}
-
-// explain takes the error that has stopped the table, and records a gap for later runs.
+// explain takes the error that has stopped the table. It records for later runs, and for promote, that the table is no longer ready, and any gap.
 func (t *follower) explain(ctx context.Context, err error) error {
 	if err == nil || t.claim == nil || ctx.Err() != nil {
 		return err
+	} else if explained := t.claim.explain(ctx, err); explained != err || !t.claim.held || errors.Is(err, errTakenOver) || errors.Is(err, errRemade) {
+		return explained
 	}
 	missed, isGap := errors.AsType[gap](err)
-	if explained := t.claim.explain(ctx, err); explained != err || !isGap && err != errStreamEnded {
-		return explained
+	if !isGap && err != errStreamEnded {
+		return errors.Join(err, t.markStale(ctx))
 	}
 	if isGap && t.saved.Stream != nil {
 		t.locked(func() { t.saved.Stream.Gap = missed.Error() })
@@ -265,7 +208,7 @@ func (t *follower) explain(ctx context.Context, err error) error {
 	recorded := errors.Join(t.saveShared(), t.markStale(ctx))
 	asking, cancel := context.WithTimeout(ctx, firstContact)
 	defer cancel()
-	if t.surveyAgain(asking) == errSourceGone {
+	if _, failure := t.survey(asking); failure == errSourceGone {
 		err = errSourceGone
 	}
 	return errors.Join(err, recorded)

@@ -40,7 +40,8 @@ const (
 // A comparison is the passes of one run.
 type comparison struct {
 	*follower
-	limit *rate.Limiter // of the source's read units
+	source *Plan         // as it was when they began
+	limit  *rate.Limiter // of the source's read units
 
 	seenMu sync.Mutex
 	seen   []uint64 // hashes of keys that the source has had since the stream began, which therefore tells of their deletion
@@ -57,15 +58,18 @@ func (t *follower) compare(ctx context.Context) (mended int64, _ error) {
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	perSecond := cmp.Or(t.job.Reads, max(t.readable/2, 1))
-	c := &comparison{follower: t, limit: rate.NewLimiter(rate.Limit(perSecond), 4*pageUnits)}
+	t.settings.Lock()
+	source := t.Plan
+	t.settings.Unlock()
+	perSecond := cmp.Or(t.job.Reads, max(source.readable/2, 1))
+	c := &comparison{follower: t, source: source, limit: rate.NewLimiter(rate.Limit(perSecond), 4*pageUnits)}
 	parts, fill := min(max(int(perSecond/pageUnits), 1), segments), t.job.Budget
 	if _, next, err := readPage(ctx, t.job.source(), t.name, 0, 1, cursor{}); err != nil {
 		return 0, fmt.Errorf("scanning: %w", err)
 	} else if next.Ended {
 		parts, fill = 1, t.job.smallFill()
 	}
-	if err := t.raise(ctx, fill); err != nil {
+	if _, err := t.reconcile(ctx, func() error { t.scanFill = fill; return nil }); err != nil {
 		return 0, err
 	}
 	before := t.mended.Load()
@@ -82,10 +86,6 @@ func (t *follower) compare(ctx context.Context) (mended int64, _ error) {
 		}
 		slices.Sort(c.seen)
 		t.locked(func() { t.saved.Pass, t.saved.Cursors = t.saved.Pass+1, nil })
-	}
-	select {
-	case <-t.pressed: // by the scan
-	default:
 	}
 	return t.mended.Load() - before, t.saveShared()
 }
@@ -196,8 +196,8 @@ func alike(a, b json.RawMessage) bool {
 // hasExpired excuses an item that the source lacks. That goes on deleting them when its writers have stopped.
 func (c *comparison) hasExpired(text json.RawMessage) bool {
 	it, _ := item.ParseItem(text)
-	at, dated := it.Get(c.expiresBy).Whole()
-	return dated && c.expiresBy != "" && at > time.Now().Add(-tooOld).Unix() && at <= time.Now().Add(clockSlack).Unix()
+	at, dated := it.Get(c.source.expiresBy).Whole()
+	return dated && c.source.expiresBy != "" && at > time.Now().Add(-tooOld).Unix() && at <= time.Now().Add(clockSlack).Unix()
 }
 
 func (c *comparison) see(items changes) {

@@ -25,9 +25,12 @@ type Plan struct {
 	description description // without the indexes that are lost
 	tags        []request.Tag
 	expiresBy   string
-	closedBy    string // the value of the source's wire.ClosedTag
-	heatsinks   bool   // the source is a cluster, and not DynamoDB or its emulator
-	readable    int64  // the units a second that the source can serve now
+	// What could not be read is left as it is here.
+	tagsUnread, expiryUnread bool
+
+	closedBy  string // the value of the source's wire.ClosedTag
+	heatsinks bool   // the source is a cluster, and not DynamoDB or its emulator
+	readable  int64  // the units a second that the source can serve now
 }
 
 // PlanKeys plans an on-demand table that has only its keys, each given as NAME or NAME:TYPE. The sort key may be empty.
@@ -93,8 +96,10 @@ func survey(ctx context.Context, from Caller, name string) (*Plan, error) {
 
 	p.askHeatsink(ctx, from)
 	p.expiresBy, err = timeToLive(ctx, from, name)
+	p.expiryUnread = err != nil
 	p.lose(err != nil, "its time to live, if it has one, which could not be read (%v)", err)
 	tags, err := listTags(ctx, from, p.description.TableArn)
+	p.tagsUnread = err != nil
 	p.lose(err != nil, "its tags, which could not be read (%v)", err)
 	for _, key := range slices.Sorted(maps.Keys(tags)) {
 		tag := request.Tag{Key: key, Value: new(tags[key])}

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -165,7 +164,7 @@ func (r *shardReader) run(ctx context.Context, stretches chan<- stretch) error {
 		}
 		// A missing iterator alone may be the source's slip. The shard must have been listed as closed before this page was asked for.
 		if held.ended = next == "" && closed && len(records) == 0; next == "" && !closed {
-			signal(r.relist)
+			wait.Wake(r.relist)
 		}
 		if next != "" || len(records) > 0 {
 			iterator = next
@@ -242,35 +241,4 @@ func (r *shardReader) page(ctx context.Context, iterator string) (_ []streamReco
 			return page.Records, page.NextShardIterator, err
 		}
 	}
-}
-
-// entries returns the writes that make the changes.
-func (c changes) entries(schema item.Schema) (entries []entry) {
-	for key, text := range c {
-		w := writeRequest{PutRequest: put{Item: text}}
-		if text == nil {
-			w.DeleteRequest = &deletion{keyText(schema, key)}
-		}
-		entries = append(entries, entry{writeRequest: w})
-	}
-	return entries
-}
-
-func keyText(schema item.Schema, key string) json.RawMessage {
-	return schema.Attributes(item.Key(key)).AppendJSON(nil)
-}
-
-// write returns once the changes have been made. Each batch keeps its request ID until it has been answered, so a late copy of it is a repeat.
-func (t *follower) write(ctx context.Context, c changes) error {
-	if len(c) == 0 {
-		return nil
-	}
-	defer time.AfterFunc(slowWrite, func() { signal(t.pressed) }).Stop()
-	err := inBatches(ctx, c.entries(t.schema), func(ctx context.Context, batch []entry) error {
-		return t.job.writeBatch(ctx, t.claim, t.name, rand.Text(), batch)
-	})
-	if client.IsType(err, "ValidationException") {
-		return fmt.Errorf("this cluster has rejected an item: %w. If the cause is an index that the source no longer has, delete that here", err)
-	}
-	return err
 }

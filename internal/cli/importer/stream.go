@@ -165,7 +165,7 @@ func (s *stream) run(ctx context.Context) error {
 			}
 			for id, at := range next.begin {
 				all.Go(func() error {
-					defer signal(s.relist)
+					defer wait.Wake(s.relist)
 					return s.readShard(ctx, id, at)
 				})
 			}
@@ -184,13 +184,6 @@ func (s *stream) run(ctx context.Context) error {
 		}
 	})
 	return all.Wait()
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // A schedule is what a listing calls for.

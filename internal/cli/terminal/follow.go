@@ -188,7 +188,7 @@ func (c *Promote) Run(ctx context.Context) error {
 	opened := []string{}
 	err := importer.Promote(ctx, c.client, c.Names, func(table string, stale bool) {
 		if opened = append(opened, table); stale {
-			fmt.Fprintf(os.Stderr, "%s: it had stopped being followed, so it may lack older writes too\n", harmless(table))
+			fmt.Fprintf(os.Stderr, "%s: it had stopped being followed, or was restored to a time, so it may lack older writes too\n", harmless(table))
 		}
 	})
 	if err != nil {

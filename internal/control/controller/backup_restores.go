@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +40,10 @@ func (b *Backups) restoredTable(now time.Duration, wallMs int64, request *wire.R
 	tags := ownTags(old)
 	delete(tags, wire.ClosedTag) // it is the old table that was left behind
 	if request.AllSettings {
-		tags = old.Tags
+		tags = maps.Clone(old.Tags)
+	}
+	if tags[wire.StandbyTag] != "" && backup.Point != nil { // the tags are the latest, but this one describes the items
+		tags[wire.StandbyTag] = wire.StandbyStale
 	}
 	indexes := slices.DeleteFunc(slices.Clone(old.Indexes), func(x *wire.Index) bool {
 		return request.Indexes != nil && !slices.Contains(request.Indexes.Names, x.Name)

@@ -15,8 +15,7 @@ import (
 // so that its settings follow from that record alone, whatever level a catalog believes in. See journal/on-demand.md.
 
 const (
-	// defaultBudget is DynamoDB's usual quota for one table.
-	defaultBudget, defaultBudgetIn04 = 40_000, 2_000
+	defaultBudgetIn04 = 2_000
 	// convertAtOnce bounds the records that one review rewrites.
 	convertAtOnce = 500
 )
@@ -25,7 +24,7 @@ const (
 func (p Policy) budgets(b *wire.Billing) *wire.Throughput {
 	usual := cmp.Or(p.DefaultBudget, defaultBudgetIn04)
 	if b.Grows() {
-		usual = cmp.Or(p.DefaultBudget, defaultBudget)
+		usual = cmp.Or(p.DefaultBudget, wire.DefaultBudget)
 	}
 	unlimited := b.Warm.AtLeast(usual, usual)
 	return &wire.Throughput{Reads: cmp.Or(b.ReadUnits, unlimited.Reads), Writes: cmp.Or(b.WriteUnits, unlimited.Writes)}

@@ -25,3 +25,6 @@ func (t *Throughput) AtLeast(reads, writes uint64) *Throughput {
 
 // What a new on-demand table of DynamoDB's can serve at once. So can one here, with the default ceiling and one partition to start from.
 const NewTableReads, NewTableWrites = 12_000, 4_000
+
+// DefaultBudget is DynamoDB's usual quota for one table. An on-demand table without a limit has that, unless control was given another.
+const DefaultBudget = 40_000
