@@ -108,6 +108,7 @@ wrong answers don't suffer from that. Latencies do.
 - [restored-tables](restored-tables.md): request IDs that travel with their items, and one rule for a table that lacks some (K19, D280, H87, H184)
 - [restores-to-a-time](restores-to-a-time.md): changes that are folded in as a base is loaded, request IDs in the history, and which table a name means
 - [following](following.md): a live move and a standby, and a fence at the leaders (D391)
+- [reconciling-a-standby](reconciling-a-standby.md): comparing whole descriptions, and settings that give way to items
 - [exports-and-imports](exports-and-imports.md): both as folds, with their progress in the store
 - [vast-stores](vast-stores.md): sets and lists of backups in a store with a million of them (H1003)
 - [which-cluster](which-cluster.md): how a restore, a token and a tidying operator tell apart the clusters that share a store (D1021 to D1026)

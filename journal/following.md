@@ -41,7 +41,7 @@ After a kill, replaying from the checkpoint would put items back in the same way
 ## What DynamoDB's rules forced
 
 - **`TRIM_HORIZON` passes over trimmed records in silence**, so it is never used. A new shard is read at its starting sequence number, which fails if that is gone.
-- **The end of a shard has no name.** `LATEST` gives only an iterator, which lasts 15 minutes. If that expires before the shard's first record, the shard is read from its start. Records from over 20 minutes before the copy are left out, since a source that takes our signatures has a clock within 15 of ours.
+- **The end of a shard has no name.** `LATEST` gives only an iterator, which lasts 15 minutes. If that expires before the shard's first record, the shard is read from its start. Records from over 20 minutes before the copy were left out, until [D1340](bugs/d1340-a-record-is-skipped-for-its-date.md).
 - **An empty page proves nothing.** Waiting for quiet can't show that a copy has caught up, and marker items can't be aimed at every shard. Only a closed shard ends. So the cutover disables the streams, and reads them to their ends. It first waits for 2 s without writers' records, and opens nothing if one comes after that. If a stream was already disabled, nothing says what was written since, so every item is compared.
 - **A shard with one child** is a rotation there, and a salvage here. After a salvage the standby may have the only copy of acknowledged writes. So it stops, and the operator decides.
 
@@ -84,4 +84,4 @@ The last row was first 39 s and 7.3 s. Each table held one of the four turns to 
 - Nothing has met DynamoDB, or a real distance. A shard is read a page at a time, so at 70 ms it can follow about 7,000 records of 1 KB a second with both images.
 - Each idle shard is polled twice a second, and each table's settings are read once a minute. That suits hundreds of tables, and not 30,000.
 - A cutover from DynamoDB can't see a writer that is silent for 2 s and then writes again. Only its access policy can stop that one.
-- Lower budgets, a new billing mode, and indexes or tags that the source drops are not followed.
+- Lower budgets, a new billing mode, and indexes or tags that the source drops were not followed, until standbys were [reconciled](reconciling-a-standby.md).

@@ -545,6 +545,34 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H1027](h1027-full-disks-stop-a-stream.md) | on disks that are quite full, a stream can't be read, and is said to be read too fast | open |
 | [H1101](h1101-a-restore-fills-the-disks.md) | a restore that doesn't fit fills the disks, and other tables' writes are refused | open |
 | [H1380](h1380-the-consoles-faults.md) | the console hides long names, leaves out reasons, and shows a few wrong figures | open |
+**Found in 0.5: cutovers and standbys**
+
+| | what happened | state |
+|---|---|---|
+| [D1039](d1039-a-write-applies-twice-across-a-cutover.md) | a write just before a cutover applied twice | fixed |
+| [D1040](d1040-a-missing-iterator-ends-an-open-shard.md) | one answer without an iterator ended an open shard | fixed |
+| [D1041](d1041-the-lag-hides-a-backlog.md) | a backlog of 30 s showed as under 3 | fixed |
+| [D1042](d1042-a-standby-keeps-an-old-index.md) | a standby served an index's old definition | fixed |
+| [D1043](d1043-a-deleted-index-stops-a-standby.md) | a deleted index stopped a standby, and `promote` didn't say so | fixed |
+| [D1044](d1044-later-losses-are-never-named.md) | settings that were lost after the start were never named | fixed |
+| [D1120](d1120-a-cutover-trusts-a-stale-router.md) | a cutover believed a router that was cut off from control | fixed |
+| [D1121](d1121-a-plain-copy-applies-a-write-again.md) | a table that moved in without `--follow` applied a UUIDv7 write again | fixed |
+| [D1122](d1122-verify-goes-on-from-an-old-pass.md) | `--verify` went on from an earlier run's pass | fixed |
+| [D1123](d1123-a-restored-standby-is-ready-with-half.md) | a standby that was restored to a second of its first copy was ready | fixed |
+| [D1124](d1124-an-announcement-is-dropped-in-silence.md) | a move left a table's announcement behind in silence | fixed |
+| [D1125](d1125-the-audit-example-repeats-a-record.md) | the example consumer repeated a record at each resume | fixed |
+| [D1340](d1340-a-record-is-skipped-for-its-date.md) | a follower left out records by their dates | fixed |
+| [F1009](f1009-promote-keeps-the-imports-limit.md) | `promote` opened an on-demand table with half of its budget | fixed |
+| [H1011](h1011-a-global-table-is-never-cut-over.md) | a cutover from a global table failed once the writers had stopped | fixed |
+| [H1012](h1012-a-stopped-cutover-cannot-go-on.md) | a cutover that was stopped while it compared couldn't be run again | fixed |
+| [H1013](h1013-a-trimmed-shard-stalls-the-copy.md) | a trim at the first listing kept the copy from starting | fixed |
+| [H1014](h1014-an-emulator-passes-for-heatsink.md) | an emulator's rollover passed for a salvage | fixed |
+| [H1015](h1015-a-new-billing-mode-is-not-followed.md) | a standby kept its small budget once its source was on demand | fixed |
+| [H1016](h1016-a-larger-budget-waits-for-the-backlog.md) | a larger budget wasn't followed under the load that needed it | fixed |
+| [H1017](h1017-a-remade-table-is-never-followed.md) | a new table with a deleted one's name was never followed | fixed |
+| [H1120](h1120-expiries-keep-the-writers-waiting.md) | items that expired during a cutover kept the writers waiting for 70 s | fixed |
+| [H1121](h1121-an-index-overtakes-the-backlog.md) | a standby added an index before older records, and stopped at them in every run | fixed |
+| [H1122](h1122-a-lowered-budget-is-never-raised.md) | one large item stopped a standby whose source had lowered its budget | fixed |
 
 **Tools**
 

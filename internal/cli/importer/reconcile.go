@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -167,24 +166,33 @@ func (r *reconciler) apply(ctx context.Context, through time.Time) (done bool, e
 	if err := r.refresh(ctx); err != nil {
 		return false, err
 	}
+	filling := r.table.isChangingIndexes() // one that is done by the end of this comparison still lacks its own budgets
 	// One that fails doesn't hold up the others.
 	err = errors.Join(r.dropIndexes(ctx), r.followBudgets(ctx), r.addTags(ctx), r.dropTags(ctx), r.protect(ctx), r.startExpiry(ctx))
 	done, failure := r.beginIndex(ctx, through)
-	return done, errors.Join(err, failure)
+	return done && !filling, errors.Join(err, failure)
 }
 
-// dropIndexes deletes those that the source lacks, or has made again in another way.
+// dropIndexes deletes those that the source lacks.
 func (r *reconciler) dropIndexes(ctx context.Context) error {
 	for _, g := range r.table.GlobalSecondaryIndexes {
-		if g.IndexStatus == "DELETING" || r.description.hasIndex(r.table, g) {
+		if r.description.globalIndex(g.IndexName) != nil {
 			continue
-		} else if err := dropIndex(ctx, r.claim, r.Name, g.IndexName); err != nil {
-			return err
-		} else if err := r.refresh(ctx); err != nil {
+		} else if err := r.removeIndex(ctx, g.IndexName); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeIndex returns once the name is free.
+func (r *reconciler) removeIndex(ctx context.Context, name string) (err error) {
+	for err = dropIndex(ctx, r.claim, r.Name, name); err == nil; wait.For(ctx, statusPoll) {
+		if err = r.refresh(ctx); r.table.globalIndex(name) == nil {
+			break
+		}
+	}
+	return err
 }
 
 func (r *reconciler) followBudgets(ctx context.Context) error {
@@ -219,26 +227,34 @@ func (r *reconciler) followMode(ctx context.Context) error {
 	return r.change(ctx, "UpdateTable", in)
 }
 
-// beginIndex starts the backfill of one that the table lacks, unless another is under way. Records from before
-// the source had the index may not fit it, so they go first.
+// beginIndex starts the backfill of one that the table lacks, or has in an old form, unless another is under way.
+// Records from before the source had the index may not fit it, so they go first.
 func (r *reconciler) beginIndex(ctx context.Context, through time.Time) (done bool, _ error) {
-	done = !slices.ContainsFunc(r.table.GlobalSecondaryIndexes, func(g globalIndex) bool { return g.IndexStatus == "CREATING" || g.IndexStatus == "DELETING" })
-	before, waits := maps.Clone(r.lacking), false
+	before, waits := r.lacking, false
 	r.lacking = map[string]time.Time{}
 	for _, g := range r.description.GlobalSecondaryIndexes {
-		if r.table.globalIndex(g.IndexName) != nil {
+		if r.table.hasIndex(r.description, g) {
 			continue
 		}
-		definition := fmt.Sprint(g.normal())
-		r.lacking[definition] = cmp.Or(before[definition], time.Now())
-		if !done || !through.After(r.lacking[definition]) {
+		definition := fmt.Sprint(g.normal(), r.description.attributesOf(g.KeySchema))
+		since, known := before[definition]
+		r.lacking[definition] = cmp.Or(since, time.Now())
+		if known && r.table.globalIndex(g.IndexName) != nil { // by the second comparison, the new one can usually follow at once
+			if err := r.removeIndex(ctx, g.IndexName); err != nil {
+				return false, err
+			}
+		}
+		if !known || !through.After(since) || r.table.isChangingIndexes() {
 			waits = true
-			continue
-		}
-		err := r.changeIndex(ctx, g, "Create", g.creation(r.backfillBudgets(g)))
-		if done = err != nil; r.unlessRejected(err, fmt.Sprintf("the index %q", g.IndexName)) != nil {
-			return false, fmt.Errorf("adding the index %q: %w", g.IndexName, err)
+		} else if err := r.unlessRejected(r.changeIndex(ctx, g, "Create", g.creation(r.backfillBudgets(g))), fmt.Sprintf("the index %q", g.IndexName)); err != nil {
+			return false, err
+		} else if r.table.globalIndex(g.IndexName) != nil {
+			waits = true // for its own budgets
 		}
 	}
-	return done && !waits, nil
+	return !waits && !r.table.isChangingIndexes(), nil
+}
+
+func (d description) isChangingIndexes() bool {
+	return slices.ContainsFunc(d.GlobalSecondaryIndexes, func(g globalIndex) bool { return g.IndexStatus == "CREATING" || g.IndexStatus == "DELETING" })
 }

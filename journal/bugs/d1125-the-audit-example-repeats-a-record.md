@@ -1,0 +1,9 @@
+# D1125: the example consumer repeated a record at each resume
+
+**Found by** an independent check. Ten payments of 100 added up to 1,200 after two restarts.
+
+**Cause.** `audit.py` yielded a record before it noted its place, so a place that was stored with the result was one behind.
+
+**Fix.** The two lines are swapped.
+
+**Test.** Only the check's own script, which now gets 1,000. `.ci/clients` runs the example, but doesn't resume it.
