@@ -20,7 +20,7 @@ Each result writes one of 30 announced keys and 20 new ones, 600 times a second 
 
 | the other items | results served, with the announced keys in their table | in another table |
 |---|---|---|
-| Are ordinary, as they were | On real processes, a tenth of returning players' writes were refused | |
+| Are ordinary, as they were | Not counted. 277 of 4,000 bystanders' writes were refused | Not run |
 | Wait for what ordinary keys leave | 108, with a p99 of 1.5 s | **26**, with a median of 2.8 s, all that time with locks held |
 | That, but for at most 0.5 s. While their table is short, those that would be locked pay together, first | **33** | 113 |
 | That, and a payment may wait 0.5 s if the same table has reserved its anchor | **33** | 112 |
@@ -58,3 +58,16 @@ A passing burst and the onset of a surge look alike, so each rule that spares on
 The 598 were not the seats' doing. A queue that keeps its length for 0.5 s is taken for an overload that full pools are hiding, and a burst's does that too. Waiting 0.8 s spared them all, but a table that stayed over both its budgets then served 2% of its requests slowly, where a test allows 1%. So the longer wait applies only until 2 s of the limit has been asked. An idle table that goes far over its budget can now fill its clients' pools for up to 0.3 s longer (reasoned).
 
 [F1006](bugs/f1006-scans-never-split-an-on-demand-table.md), [F1007](bugs/f1007-shared-reads-refuse-a-burst.md) and [F1008](bugs/f1008-shared-reads-keep-hot-keys-waiting.md) each had one obvious fix.
+
+## The scorecard
+
+These are five fresh seeds, from 942,765, of the 45 older shapes.
+
+| announced | bystanders' requests | refused, before and after | over a second |
+|---|--:|---|---|
+| nothing | 751,337 | 99, 99 | 4,771, 4,771 |
+| the right keys | 751,368 | 0, 0 | 658, 659 |
+
+The one more is in `links-routers`, where the longest wait went from 886 ms to 1,020. In `huge-slow` the hot keys' share fell from 72% to 67%, but on 30 other seeds it was 71% in both builds. No table passed 108%. The three new shapes refused none of 135,331.
+
+So the rules harm none of the older shapes, and mend none of their refusals either. No special case of admission could be deleted. The scorecard's scenarios still can't play an index or a transaction, so those have tests of their own.
