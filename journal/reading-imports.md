@@ -36,4 +36,4 @@ Joined files repeat their header. After a byte order mark that is certain, and i
 
 ## A mistake on the way
 
-The first version took an answer without `Content-Range` for the whole object, and cut the range out of it again. A stand-in that answers 206 without that header then made every restore call its files damaged. A script for D1029 showed it in its output, and passed all the same. Now the status decides, and an import fails if a full part doesn't say how large its object is.
+The first version took an answer without `Content-Range` for the whole object, and cut the range out of it again. A stand-in that answers 206 without that header then made every restore call its files damaged. A script for D1029 showed it in its output, and passed all the same. Now the status decides. The next try took a short answer for the end of the object, which was [D1301](bugs/d1301-a-broken-answer-passes-for-the-file.md).

@@ -94,6 +94,9 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1028](d1028-another-tables-partition-costs-a-deletion.md) | while one table had a partition down, deleting another lost its last changes | fixed |
 | [D1029](d1029-restore-all-leaves-out-a-live-table.md) | `restore-all` left out a table that still took writes | fixed |
 | [D1030](d1030-an-old-catalog-rewrites-settings.md) | an old catalog overwrote a deleted table's settings in the store | fixed |
+| [D1300](d1300-a-bare-mount-point-ends-a-deletion.md) | a new control process without its mount let a waiting deletion go | fixed |
+| [D1301](d1301-a-broken-answer-passes-for-the-file.md) | an import took an answer that broke off for the whole file | fixed |
+| [D1302](d1302-damaged-utf-16-is-imported.md) | damaged UTF-16 was imported without an error | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
 
@@ -146,6 +149,8 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [H1028](h1028-a-router-without-nodes-stays-ready.md) | a router that reached no node kept its clients | fixed |
 | [H1010](h1010-an-odd-name-stops-an-import.md) | another object's odd name made an import fail | fixed |
 | [H1103](h1103-an-export-cant-be-imported.md) | an export with one unusual item couldn't be imported | fixed |
+| [H1300](h1300-full-disks-block-a-deletion.md) | on exhausted disks, a table with recovery could not be deleted | fixed |
+| [H1301](h1301-a-lost-partition-blocks-a-deletion.md) | a table with recovery and a lost partition could not be deleted | fixed |
 
 **Security**
 
@@ -167,6 +172,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [S30](s30-a-revoked-secret-under-a-reused-id.md) | a revoked secret deleted tables and made keys, once its ID had been used again | fixed |
 | [S31](s31-a-key-made-again-has-no-limits.md) | a key that was made again under its ID had no limits | fixed |
 | [S32](s32-a-key-rewrites-anothers-export.md) | a limited key could rewrite the items of another table's export | fixed |
+| [S1301](s1301-an-old-catalog-undoes-a-logout.md) | an old catalog undid a logout | fixed |
 
 **Bystanders, budgets and overload**
 

@@ -48,7 +48,7 @@ func (a *Agent) SortFile(ctx context.Context, req *wire.SortRequest) (*wire.Tran
 	if err := cmp.Or(err, notes.CheckBegun(ctx, req.Transfer.Id)); err != nil {
 		return nil, err
 	}
-	file := &fileReader{ctx: ctx, from: place, name: req.File.Key, sum: md5.New()}
+	file := &fileReader{ctx: ctx, from: place, name: req.File.Key, listed: req.File.Size, sum: md5.New()}
 	s := &sorter{
 		ctx: ctx, req: req, schema: wire.SchemaOf(req.Keys), indexes: wire.IndexesOf(req.Keys), pay: a.pay,
 		packer: shipped.In(notes).NewPackerIn(archive.NotesFolder(req.Transfer.Id)), part: new(wire.TransferPart),
@@ -77,6 +77,7 @@ type fileReader struct {
 	ctx     context.Context
 	from    bucket.Source
 	name    string
+	listed  int64 // its size, if the store's answers don't tell that
 	sum     hash.Hash
 	version bucket.Version // of the first part
 	offset  int64
@@ -97,10 +98,17 @@ func (r *fileReader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+func (r *fileReader) size() int64 {
+	if r.version.Size == bucket.UntoldSize {
+		return r.listed
+	}
+	return r.version.Size
+}
+
 func (r *fileReader) fetch() error {
 	if r.err != nil {
 		return r.err
-	} else if r.offset > 0 && r.offset == r.version.Size {
+	} else if r.offset > 0 && r.offset == r.size() {
 		return io.EOF
 	}
 	var part bucket.Part
@@ -110,9 +118,9 @@ func (r *fileReader) fetch() error {
 	switch {
 	case r.err != nil:
 		return r.err
-	case part.Version != r.version:
+	case part.Version != r.version || r.offset+int64(len(part.Data)) > r.size():
 		return errReplaced
-	case part.Size == 0:
+	case r.size() == 0:
 		return io.EOF
 	case len(part.Data) == 0:
 		r.err = fmt.Errorf("%s: the store gave an empty answer", r.name)

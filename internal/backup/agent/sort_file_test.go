@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"errors"
 	"io"
@@ -26,6 +27,26 @@ func TestAFileIsReadInOneVersionToItsEnd(t *testing.T) {
 		}
 		if got, unread := io.ReadAll(r); err != nil || unread != want || want == nil && !bytes.Equal(got, first) {
 			t.Errorf("%s: %d bytes were read: %v, %v", name, len(got), err, unread)
+		}
+	}
+}
+
+// A vagueStore never says how large its object is.
+type vagueStore struct {
+	bucket.Source
+	object []byte
+}
+
+func (v vagueStore) GetVersionedPart(_ context.Context, _ string, offset, _ int64) (bucket.Part, error) {
+	return bucket.Part{Data: v.object[offset:], Version: bucket.Version{Size: bucket.UntoldSize}}, nil
+}
+
+// D1301.
+func TestAnAnswerOfUntoldSizeMustEndWhereTheListingDid(t *testing.T) {
+	for listed, sound := range map[int64]bool{2: false, 3: true, 4: false} {
+		got, err := io.ReadAll(&fileReader{ctx: t.Context(), from: vagueStore{object: []byte("abc")}, listed: listed, sum: md5.New()})
+		if (err == nil) != sound {
+			t.Errorf("of %d bytes, %q were read: %v", listed, got, err)
 		}
 	}
 }

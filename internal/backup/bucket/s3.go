@@ -96,64 +96,52 @@ func isFull(err error) bool {
 }
 
 func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	whole, err := b.get(ctx, name, nil)
-	return whole.Data, err
+	all, _, err := b.get(ctx, name, nil)
+	return all.Data, err
 }
 
 func (b *s3Bucket) GetPart(ctx context.Context, name string, offset, size int64) ([]byte, error) {
-	part, err := b.getPart(ctx, name, offset, size)
+	part, err := b.GetVersionedPart(ctx, name, offset, size)
 	return part.Data, err
 }
 
 func (b *s3Bucket) GetVersionedPart(ctx context.Context, name string, offset, size int64) (Part, error) {
-	part, err := b.getPart(ctx, name, offset, size)
-	if n := int64(len(part.Data)); part.Size == untoldSize && n < size {
-		part.Size = offset + n
-	} else if part.Size == untoldSize {
-		return Part{}, fmt.Errorf("%s: the store gave a part without the whole size in its Content-Range", b.prefix+name)
-	}
-	return part, err
-}
-
-// untoldSize is that of a part whose answer lacks it.
-const untoldSize = -1
-
-func (b *s3Bucket) getPart(ctx context.Context, name string, offset, size int64) (Part, error) {
-	part, err := b.get(ctx, name, new(fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)))
+	part, whole, err := b.get(ctx, name, new(fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)))
 	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
 		return Part{}, nil
 	}
-	if n := int64(len(part.Data)); n == part.Size { // a proxy may ignore the range
+	if n := int64(len(part.Data)); whole { // a proxy may ignore the range
 		part.Data = part.Data[min(offset, n):min(offset+size, n)]
 	}
 	return part, err
 }
 
-func (b *s3Bucket) get(ctx context.Context, name string, byteRange *string) (Part, error) {
+func (b *s3Bucket) get(ctx context.Context, name string, byteRange *string) (_ Part, whole bool, _ error) {
 	out, err := signed(b, func() (*s3.GetObjectOutput, error) {
 		return b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: new(b.prefix + name), Range: byteRange})
 	})
 	if noSuchKey(err) {
-		return Part{}, fmt.Errorf("%s: %w", b.prefix+name, fs.ErrNotExist)
+		return Part{}, false, fmt.Errorf("%s: %w", b.prefix+name, fs.ErrNotExist)
 	} else if err != nil {
-		return Part{}, err
+		return Part{}, false, err
 	}
 	data, err := io.ReadAll(out.Body)
 	if err := errors.Join(err, out.Body.Close()); err != nil {
-		return Part{}, err
+		return Part{}, false, err
 	}
 	if len(data) == 0 && out.ETag == nil {
-		return Part{Data: data}, b.checkEmpty(ctx, name)
+		return Part{Data: data}, true, b.checkEmpty(ctx, name)
 	}
-	part := Part{data, Version{cmp.Or(aws.ToString(out.ETag), aws.ToTime(out.LastModified).String()), int64(len(data))}}
 	response, _ := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response)
-	if out.ContentRange != nil || response != nil && response.StatusCode == http.StatusPartialContent {
-		_, size, _ := strings.Cut(aws.ToString(out.ContentRange), "/")
-		if part.Size, err = strconv.ParseInt(size, 10, 64); err != nil {
-			part.Size = untoldSize
-		}
+	whole = out.ContentRange == nil && (response == nil || response.StatusCode != http.StatusPartialContent)
+	version := Version{cmp.Or(aws.ToString(out.ETag), aws.ToTime(out.LastModified).String()), UntoldSize}
+	_, total, _ := strings.Cut(aws.ToString(out.ContentRange), "/")
+	if size, err := strconv.ParseInt(total, 10, 64); err == nil {
+		version.Size = size
+	} else if whole && out.ContentLength != nil { // without that, an answer that breaks off looks complete
+		version.Size = *out.ContentLength
 	}
-	return part, nil
+	return Part{data, version}, whole, nil
 }
 
 // checkEmpty tells an empty object from a proxy's empty answer.

@@ -27,8 +27,11 @@ type Part struct {
 // A Version tells an object from those that have had its name before. It is zero for a part that begins beyond the object's end.
 type Version struct {
 	Tag  string
-	Size int64 // of the whole object
+	Size int64 // of the whole object, or UntoldSize
 }
+
+// UntoldSize is for a store, or a proxy, whose answer doesn't say where the object ends.
+const UntoldSize = -1
 
 // A limitedSource gives up on calls as a [limited] bucket does.
 type limitedSource struct {

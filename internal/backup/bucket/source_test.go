@@ -82,7 +82,7 @@ func TestAPartIsRightThoughTheStoreIgnoresTheRangeOrDoesNotConfirmIt(t *testing.
 		if data, err := b.GetPart(t.Context(), "a", 1, 3); string(data) != "bcd" || err != nil {
 			t.Errorf("a %d gives %q: %v", status, data, err)
 		}
-		if part, err := b.(Source).GetVersionedPart(t.Context(), "a", 1, 3); err == nil && part.Size != 5 {
+		if part, err := b.(Source).GetVersionedPart(t.Context(), "a", 1, 3); err != nil || part.Size != map[int]int64{http.StatusOK: 5, http.StatusPartialContent: UntoldSize}[status] {
 			t.Errorf("a %d is taken to show an object of %d bytes", status, part.Size)
 		}
 	}

@@ -45,12 +45,15 @@ func storeFailure(err error) error {
 
 // checkMounted must pass before the archive is believed to lack something. A mount point looks like an empty archive,
 // and only the catalog knows better.
-func (m *Manager) checkMounted(ctx context.Context) error {
+func (m *Manager) checkMounted(ctx context.Context) error { return m.checkUsed(ctx, m.store.url) }
+
+// checkUsed fails if the store shows no sign of use, and the catalog has last published at the URL. That is empty if it knows of none.
+func (m *Manager) checkUsed(ctx context.Context, publishedAt string) error {
 	if used, err := m.store.Used(ctx); used || err != nil {
 		return err
 	}
 	return m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
-		if c.Backups.PublishedAt() == m.store.url {
+		if c.Backups.PublishedAt() == publishedAt {
 			return errors.New("it has held backups, and now shows no sign of them. Is it mounted on the elected control process's machine? " +
 				"If it was emptied on purpose, put an empty file named USED in it")
 		}

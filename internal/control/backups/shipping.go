@@ -272,7 +272,10 @@ func (s *Shipper) cover(ctx context.Context, r *shipped.Round, request *wire.Shi
 		orders := map[string][]*wire.ShipOrder{}
 		for _, id := range r.Unanswered() {
 			for _, p := range partitions[id] {
-				orders[p.Leader] = append(orders[p.Leader], r.Orders(id, p.Hashes)...)
+				for _, order := range r.Orders(id, p.Hashes) {
+					order.FreesRoom = s.deletions[id] != nil
+					orders[p.Leader] = append(orders[p.Leader], order)
+				}
 			}
 		}
 		trouble = s.ask(ctx, request, orders, late, r.Take)
@@ -384,6 +387,11 @@ func (s *Shipper) beginLine(ctx context.Context, ancestor *wire.ShippingManifest
 		}
 		if m.GetRound() > ancestor.GetRound() {
 			ancestor = m
+		}
+	}
+	if ancestor == nil && len(marked) > 0 { // a catalog that was lost doesn't know that the store has been used, but the partitions do
+		if err := s.m.checkUsed(ctx, ""); err != nil {
+			return nil, err
 		}
 	}
 	line, round, err := s.begin(ctx, ancestor.GetRound())

@@ -112,3 +112,18 @@ func TestADeletionNeedNotWaitForAStoreThatIsDown(t *testing.T) {
 		})
 	}
 }
+
+// D1300.
+func TestNoLineBeginsInABareMountPointThoughTheCatalogHasForgottenTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.agent.marks = []*wire.ShippingState_Mark{{Line: 7, Round: 1}}
+		c.shipping(time.Minute, func(s *Shipper) {
+			c.delete(s)
+			time.Sleep(10 * minute)
+			if heldUp := strings.Join(s.HeldUp(), "\n"); !c.waits(s) || !strings.Contains(heldUp, "Is it mounted") {
+				t.Errorf("the deletion must wait. It says %q", heldUp)
+			}
+		})
+	})
+}

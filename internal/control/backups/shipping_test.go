@@ -33,6 +33,7 @@ type shippingAgent struct {
 	calls atomic.Int64
 
 	exportsHang atomic.Bool
+	marks       []*wire.ShippingState_Mark // that every partition has from the start
 
 	lockedUs atomic.Uint64 // zero for no lock
 	clocks   *agentClocks
@@ -51,7 +52,7 @@ func (a *shippingAgent) Ship(ctx context.Context, r *wire.ShipRequest, _ ...grpc
 	now, hold, response := a.clocks.stamp(), a.store.NewHold(r), new(wire.ShipResponse)
 	lockedUs := cmp.Or(a.lockedUs.Load(), math.MaxUint64)
 	for _, order := range r.Orders {
-		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: min(now, lockedUs), ClockUs: now, LockedUs: lockedUs}
+		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: min(now, lockedUs), ClockUs: now, LockedUs: lockedUs, Marks: a.marks}
 		a.clocks.tell(s)
 		if response.Shipments = append(response.Shipments, s); r.Line == 0 {
 			continue

@@ -175,7 +175,7 @@ func newController(cfg Config) *Controller {
 		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, escrow: s.Escrow, out: s.out, log: cfg.Log,
 	}
 	s.Keys.revoking = s.Revocations.add
-	s.Sessions = Sessions{keys: s.Keys, levels: s.Levels, allowances: s.allowances}
+	s.Sessions = Sessions{keys: s.Keys, escrow: s.Escrow, levels: s.Levels, allowances: s.allowances}
 	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, directories: s.directories}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},

@@ -12,6 +12,7 @@ import (
 // Sessions records which of the console's have been ended. Nobody keeps the others: routers check them by their keys' secrets.
 type Sessions struct {
 	keys       *Keyring
+	escrow     *Escrow
 	levels     *Levels
 	allowances *allowances
 }
@@ -29,6 +30,7 @@ func (s Sessions) End(now time.Duration, origin *wire.Origin, expiryS int64) err
 			keys[i].SessionsEndedS, k.record.Keys = expiryS, keys
 			k.publish()
 		}
+		s.escrow.owed = s.escrow.receipt() // an old catalog must not bring the session back
 		return nil
 	})
 }

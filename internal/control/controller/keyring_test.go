@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -74,4 +75,22 @@ func TestALateDepositReplacesNoKeyByAnotherOfItsID(t *testing.T) {
 	replace(t, w, next)
 	escrowContents{keys: w.Keys, firstKey: w.Revocations.firstKey}.takeKeys(&wire.KeysDeposit{Keys: []*wire.AccessKey{old}}, true)
 	wantCode(t, "the current key", w.Keys.Admit(&wire.Origin{Caller: "ops", CallerFingerprint: next.Fingerprint()}), codes.OK)
+}
+
+// S1301.
+func TestALogoutIsConfirmedOnlyOnceItWouldOutlastTheCatalog(t *testing.T) {
+	w := newWorld(t, 3)
+	w.run(time.Second)
+	setDown(true, w.hosts...)
+	wantCode(t, "logging out", w.Sessions.End(w.clock, &wire.Origin{Caller: "first"}, 100), codes.OK)
+	receipt := w.Escrow.TakeReceipt()
+	w.run(time.Second)
+	wantCode(t, "with the nodes down", receipt(), codes.Unavailable)
+	setDown(false, w.hosts...)
+	w.run(10 * time.Second)
+	wantCode(t, "with the nodes up", receipt(), codes.OK)
+	w.goBack(map[string][]byte{})
+	if w.run(time.Minute); w.Keys.List().Keys[0].SessionsEndedS != 100 {
+		t.Errorf("a new catalog has %v", w.Keys.List())
+	}
 }

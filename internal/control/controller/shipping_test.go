@@ -52,3 +52,18 @@ func TestAnOldCatalogDescribesNoTableToTheStore(t *testing.T) {
 		t.Errorf("afterwards it would ship %+v", sources)
 	}
 }
+
+// H1301.
+func TestADeletionDoesNotWaitForTheHistoryOfALostPartition(t *testing.T) {
+	w := newWorld(t, 3)
+	id := w.recoveringTable()
+	w.must(w.DeleteTable(w.clock, w.call(), "players"))
+	setDown(true, w.hosts[1:]...)
+	if w.run(time.Minute); !w.tables.byID[id].Table.Closing {
+		t.Fatal("it doesn't wait for nodes that are only down")
+	}
+	w.declareLost(w.hosts[1:]...)
+	if w.run(time.Minute); !w.tables.deleted(id) {
+		t.Error("it has not been deleted")
+	}
+}

@@ -167,7 +167,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 		return
 	}
 	// A deletion that the catalog has missed was still on its way when this one issued a later record. Nothing can undo it.
-	if t.doomed && (t.Table.Status != wire.Table_DELETING || t.Table.Closing) && t.current() {
+	if (t.doomed && t.Table.Status != wire.Table_DELETING || t.Table.Closing && l.historyIsOver(t)) && t.current() {
 		l.drop(t, t.Table.CloneVT())
 	}
 	if t.Table.Closing {
@@ -186,6 +186,16 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 	if t.Table.Status == wire.Table_ACTIVE && l.renewSettings(t) { // control's flags or its release have changed, or the table has just opened
 		l.tables.save(t)
 	}
+}
+
+// historyIsOver reports whether some partition of a closing table will never be shipped again, so that no later time can become restorable.
+func (l *lifecycle) historyIsOver(t *table) bool {
+	for p := range t.all() {
+		if p.deleted || p.dropped || l.nodes.beyondRepair(p.route.Desc) {
+			return true
+		}
+	}
+	return t.doomed
 }
 
 // arrived reports whether every partition has got to the table's state, and otherwise asks for what they lack.

@@ -2,13 +2,16 @@
 package itemfile
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 
 	"heatsink/internal/data/index"
@@ -37,7 +40,23 @@ type ListedFile struct {
 const MaxLine = 32 << 20
 
 // AsText drops a byte order mark, and turns the UTF-16 that one announces into UTF-8. It leaves other bytes as they are.
-func AsText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
+func AsText(r io.Reader) io.Reader {
+	in, decoder := bufio.NewReader(r), unicode.BOMOverride(transform.Nop)
+	if mark, _ := in.Peek(2); string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff" {
+		// The decoder puts U+FFFD for what is damaged, which could make two keys one.
+		decoder = transform.Chain(decoder, runes.If(runes.Predicate(func(c rune) bool { return c == utf8.RuneError }), notUnicode{}, nil))
+	}
+	return transform.NewReader(in, decoder)
+}
+
+type notUnicode struct{ transform.NopResetter }
+
+func (notUnicode) Transform(_, src []byte, _ bool) (_, _ int, err error) {
+	if len(src) > 0 {
+		err = ErrNotUnicode
+	}
+	return 0, 0, err
+}
 
 // ErrNotUnicode is the error of a file in another encoding.
 var ErrNotUnicode = errors.New("it has bytes that are not UTF-8, or half of a surrogate pair: save the file as UTF-8")

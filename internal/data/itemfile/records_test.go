@@ -93,7 +93,10 @@ func TestEachRowIsReadOrCountedOrTheFileFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantOutlines(t, CSV{Delimiter: ',', Keys: []string{"id"}}.Each, map[string]string{
-		"":                                 "",
+		"":                               "",
+		"\xff\xfei\x00d\x00\n\x00a\x00":  "2:a",
+		"\xff\xfei\x00d\x00\n\x00a\x00b": "FAILED line 2: it has bytes that are not UTF-8",
+		"\xff\xfei\x00d\x00\n\x00a\x00\x3d\xd8\n\x00": "FAILED line 2: it has bytes that are not UTF-8",
 		"id,n\n":                           "",
 		"n,id\r1,a\r\"2\r\",b\r\r3,c\r":    "2:a 3:b 6:c",
 		"n,id\r\r\n1,a\r\r\n2,b\r\r\n":     "2:a 3:b",

@@ -28,7 +28,7 @@ func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partit
 		}
 		done(&partition.Cargo{Shipment: answer}, nil)
 		return
-	case !g.replica.AsLeader().HasRoom(wire.Fullness_EXHAUSTED):
+	case !order.FreesRoom && !g.replica.AsLeader().HasRoom(wire.Fullness_EXHAUSTED):
 		done(nil, errNoRoom)
 		return
 	}

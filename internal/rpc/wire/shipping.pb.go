@@ -346,7 +346,8 @@ type ShipOrder struct {
 	First         uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"` // the partition that holds this hash answers, as far as it reaches
 	Last          uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
 	Command       *ShipCommand           `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
-	Behind        bool                   `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"` // the last round left some of the table's rows
+	Behind        bool                   `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`                        // the last round left some of the table's rows
+	FreesRoom     bool                   `protobuf:"varint,7,opt,name=frees_room,json=freesRoom,proto3" json:"frees_room,omitempty"` // its deletion waits for this, so even an exhausted disk logs the command
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +420,13 @@ func (x *ShipOrder) GetCommand() *ShipCommand {
 func (x *ShipOrder) GetBehind() bool {
 	if x != nil {
 		return x.Behind
+	}
+	return false
+}
+
+func (x *ShipOrder) GetFreesRoom() bool {
+	if x != nil {
+		return x.FreesRoom
 	}
 	return false
 }
@@ -1017,14 +1025,16 @@ const file_shipping_proto_rawDesc = "" +
 	"\n" +
 	"last_round\x18\x04 \x01(\x04R\tlastRound\x12\x17\n" +
 	"\awork_ms\x18\x05 \x01(\rR\x06workMs\x12.\n" +
-	"\x06orders\x18\x06 \x03(\v2\x16.heatsink.v1.ShipOrderR\x06orders\"\xad\x01\n" +
+	"\x06orders\x18\x06 \x03(\v2\x16.heatsink.v1.ShipOrderR\x06orders\"\xcc\x01\n" +
 	"\tShipOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05shelf\x18\x02 \x01(\rR\x05shelf\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x122\n" +
 	"\acommand\x18\x05 \x01(\v2\x18.heatsink.v1.ShipCommandR\acommand\x12\x16\n" +
-	"\x06behind\x18\x06 \x01(\bR\x06behind\"\xdd\x01\n" +
+	"\x06behind\x18\x06 \x01(\bR\x06behind\x12\x1d\n" +
+	"\n" +
+	"frees_room\x18\a \x01(\bR\tfreesRoom\"\xdd\x01\n" +
 	"\vShipCommand\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +

@@ -181,7 +181,7 @@ var introduced = map[Level][]string{
 		"TimelinesRequest.line", "TimelineList.clusters", "Transfer.line", "Transfer.round",
 
 		// Deletions.
-		"Table.closing",
+		"Table.closing", "ShipOrder.frees_room",
 
 		// Imports.
 	},

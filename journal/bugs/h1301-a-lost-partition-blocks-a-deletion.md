@@ -1,0 +1,9 @@
+# H1301: a table with recovery and a lost partition could not be deleted
+
+**Found by** an independent check of [deletions that wait](../deleting-with-a-history.md), which had caused it. The runbook says to delete such a table and restore it, and it stayed `DELETING` even after `declare-lost`.
+
+**Cause.** The table waited for every partition to log that it was closed.
+
+**Fix.** It is let go once a partition is beyond repair. No later time could become restorable anyway, since that takes every partition.
+
+**Test.** `TestADeletionDoesNotWaitForTheHistoryOfALostPartition`.
