@@ -15,3 +15,5 @@ The bytes and the speed showed in 2 runs of 2, and no write was refused. On an u
 **Cause.** Every poll asks every partition for its share of the page (`internal/router/stream/poll.go`), and a node returns at least one whole row (`internal/node/partition/history_read.go`). The page keeps 1 MB. The rest is thrown away, and fetched again by the next poll. So a page costs the number of partitions times an item's size, whatever its `Limit`. The routers' ration counts only their own time, and not these bytes.
 
 **Ideas for a fix,** none of them tried. Let a node answer with only the timestamp of a row that is larger than its share, and fetch in a second round the rows that the page will hold. Charge the ration for the bytes fetched.
+
+**Test.** `TestAPageOfLargeRecordsCostsLittleMoreThanItHolds` is marked. Over 32 partitions, a page of 1.2 MB takes 6.6 MB to make.

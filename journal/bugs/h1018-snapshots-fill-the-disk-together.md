@@ -9,3 +9,5 @@ It showed in 2 runs of 2 with `--snapshot-rate 50`, which stands in for larger p
 **Cause.** `receive` (`internal/node/snapshots.go`) admits up to 16 snapshots, and `makeStage` reserves no room for them. They share the pace, so all are partly staged when the disk reaches its reserve. `staged.Add` (`internal/node/store/disk/stage.go`) then fails for each, and all are discarded. Two seconds later the disk has room, and all begin again. By reading, a node needs 16 GiB free at the default size of a partition.
 
 **Ideas for a fix,** none of them tried. Reserve a snapshot's size when it is admitted, and refuse as busy one that doesn't fit beside those under way. That needs a true size ([H1019](h1019-moves-ignore-writes-results.md)). Or, when the disk fills, discard only the least advanced.
+
+**Test.** `TestOfSnapshotsThatDoNotFitTogetherOneArrives` is marked. It stages eight snapshots at one pace, on a disk with room for two.

@@ -7,3 +7,5 @@
 **Cause.** Placement's size is the items plus the history (`tellPlacement` in `internal/control/controller/table_partitions.go`). A snapshot also holds up to 52 minutes of request IDs and their results (`partition.Spans`). `partition.StoredBytes` leaves those out too, and by it `StageInReserve` and `shouldGiveUp` judge whether a snapshot fits. So do the estimates of a repair's time. [H31](h31-results-fill-the-disk.md) has the other ways in which results fill disks.
 
 **Ideas for a fix,** none of them tried. Count the results' bytes in the partition's state as they are filed and forgotten, and report them, which needs a new level. Or have the leader report the store's estimate for the partition's spans.
+
+**Test.** `TestAPartitionsSizeCountsTheResultsThatItsSnapshotHolds` is marked. A partition that counts 20 KB holds 2 MB.

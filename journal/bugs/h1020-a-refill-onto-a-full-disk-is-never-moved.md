@@ -9,3 +9,5 @@ It showed in 3 runs of 3. In one the disk had room for three of the six replicas
 **Cause.** A leader begins a refill whatever the disk's state, and begins it again as soon as it has given it up (`refillEmptied` in `internal/node/replica/membership.go`). So control always sees a refill. `mayLeave` (`internal/control/placement/refills.go`) lets one go only if its node has a backlog of them, and ignores `mustEmpty`. By reading, a larger node keeps its last 8 to 32, and `heatsink move` is refused for a partition that is refilling.
 
 **Ideas for a fix,** none of them tried. Let a refill leave a node that must be emptied, as it leaves one with a backlog. Have `status` name the full disk as the obstacle.
+
+**Test.** `TestARefillLeavesANodeThatIsFullOrDraining` is marked. It shows that placement orders no move in ten minutes.

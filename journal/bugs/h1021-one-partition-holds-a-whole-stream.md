@@ -9,3 +9,5 @@ By arithmetic, the manual's example of 1,000 updates a second makes one partitio
 **Cause.** `split.ForCapacity` is given only the items' bytes (`internal/node/shard/group_leadership.go`), though `partition.StoredBytes` counts the history. A split wouldn't divide the rows that exist either, since all are filed under the partition's first hash (`homeOf` in `internal/node/partition/history.go`).
 
 **Ideas for a fix,** none of them tried. Split early, by the rate at which the history grows times its retention. The rule must allow for the first piece keeping all the old rows, or that piece would split without end. Merges must count the history too.
+
+**Test.** `TestAPartitionSplitsAsItsStreamGrows` is marked. A partition grows to nine times the size at which it should split.

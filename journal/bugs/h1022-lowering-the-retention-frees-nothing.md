@@ -7,3 +7,5 @@
 **Cause.** Rows are trimmed only by whole volumes, once a volume's last row is past the retention and an eighth more (`trims` in `internal/node/partition/history_trim.go`). A volume spans an eighth of the retention under which it was filed (`volumeOfRow`): 3 hours by default, and 21 at 168. So no tag frees the newest volume until 67.5 minutes after its last row. That volume is everything, if a new stream has filled the disks within its span.
 
 **Ideas for a fix,** none of them tried. Make young volumes short whatever the retention, and join them as they age, so that their number stays small. Or trim inside a volume by its rows' timestamps, where the cluster's clock dated those.
+
+**Test.** `TestALoweredRetentionFreesOldRowsAtOnce` is marked. All 16 rows stay, of which 9 are past the new retention.

@@ -15,3 +15,5 @@ The `Scan` took 0.4 s at 2,000 partitions, two attempts at 4,500, and nine at 10
 **Cause.** `Table.wake` (`internal/fairness/admission/table.go`) calls `mint` if a millisecond has passed since the last one began. `mint` works out the lease of every partition of the table that the node leads. Once that takes over a millisecond, every request mints. In a profile it took 94% of the node's CPU, on the shard's one thread. So there is a cliff, here between 1,500 and 3,000 leaders. By reading, a busy table below it still makes that walk 1,000 times a second, on a thread that other tables share.
 
 **Ideas for a fix,** none of them tried. Keep the sum of the shares whose leases hold, and the earliest of their ends, and walk only when that passes or a lease changes. A gap that grows with the number of partitions would remove the cliff, but not the cost.
+
+**Test.** `TestARequestDoesNotVisitEveryPartitionThatItsNodeLeads` is marked. It charges half a microsecond of simulated time for each lease, and shows the cliff.

@@ -7,3 +7,5 @@
 **Cause.** `Shard.CompareReplicas` (`internal/node/shard/compare_disputes.go`) proposes an order in every partition that the shard leads, all in one turn and ahead of requests. Only the later steps take turns. The command asks again every 250 ms (`internal/cli/terminal/direct.go`), and by reading each call proposes once more wherever the order has yet to apply.
 
 **Ideas for a fix,** none of them tried. Propose a bounded number in each call, as control sends its commands in batches of 256 (`internal/control/sender.go`). Skip partitions whose order is on its way. The command's repeats would then reach the rest.
+
+**Test.** `TestOneOrderBeginsOnlySoManyComparisons` is marked. It shows the cause, and not the stall: one call logs an order in all of 600 partitions.

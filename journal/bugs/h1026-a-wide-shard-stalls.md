@@ -7,3 +7,5 @@
 **Cause.** A poll sends 64 reads at once (`readsAtOnce` in `internal/router/stream/poll.go`). A node takes 32 of one table, and refuses the 33rd instead of queueing it (`internal/node/shard/history_reads.go`). The poll doesn't repeat that read, so one refusal fails all of it, and `internal/router/dynamo/streams.go` calls that reading too fast. The next poll sends the same 64. So it fails whenever one node leads over 32 of 64 neighbouring partitions with unread records, unless a read happens to end in between.
 
 **Ideas for a fix,** none of them tried. Repeat a refused read in the poll's next round, for as long as each round gains something. Or let a node queue a table's reads, since only those under way cost much.
+
+**Test.** `TestAShardIsReadThoughOneNodeLeadsManyOfItsPartitions` is marked. A poll reads 32 partitions on one node, and gets nothing from 33.

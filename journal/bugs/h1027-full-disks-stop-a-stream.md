@@ -7,3 +7,5 @@
 **Cause.** A record is held back until every partition of its shard has a clock past it. An idle one must log a tick for that, and refuses to on exhausted disks (`internal/node/shard/history_clock.go`). That refusal is `BUSY`, which `internal/router/dynamo/streams.go` reports as reading too fast.
 
 **Ideas for a fix,** none of them tried. Refuse with the true reason, at the least. To serve the records, a tick needs room of its own, or a promise that takes no entry and still binds later leaders.
+
+**Test.** `TestAShardIsReadThoughAnIdlePartitionsDisksAreExhausted` is marked. The poll gets none of 20 records.

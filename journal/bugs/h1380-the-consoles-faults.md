@@ -18,3 +18,5 @@
 **Cause.** The files are in `internal/router/console/web`. In `console.css`, `td.plain` has no greatest width, and `td.name` cuts a name's end, which is what tells such names apart. In `cluster.js`, `verdict` drops the text of `BackupsHeldUp`, and says "Less to spare" for any member that is down. `nodes` draws a dead node's last load, and `streams` has the wrong heading. The causes of the blank page, the late login form and the "0 B" were not traced.
 
 **Ideas for a fix,** none of them tried. Shorten names in the middle, and give each a tooltip. Show the reasons that `DescribeCluster` already gives. Draw no load for a node that is down. Show a key the parts of a table's page that it may see.
+
+**Test.** `TestNoColumnOfBytesIsHeadedAsACount` is marked. It shows only the wrong heading. The other faults have no test, since they need a browser.

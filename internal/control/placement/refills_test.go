@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // wipe has every partition of a node begin to refill it. None of that ever ends.
@@ -119,5 +121,28 @@ func TestAMoveThatFallsBackToARefillIsOver(t *testing.T) {
 	w.edit(s.Partition, func(p *Partition) { p.Joining = s.From })
 	if p := w.partitions[s.Partition]; p.step != nil || p.refill.address != s.From || w.failures(p, w.byAddress[s.To]) != 1 {
 		t.Errorf("it has the step %v, and the failures %v", p.step, p.failures)
+	}
+}
+
+func TestARefillLeavesANodeThatIsFullOrDraining(t *testing.T) {
+	if knownbug.Fails(t, "H1020", `with refills true, .* keeps \d+ replicas`) {
+		return
+	}
+	for _, condition := range []Condition{Full, Draining} {
+		for _, wiped := range []bool{false, true} {
+			w := newWorld(t, 6, 3)
+			w.fill(12)
+			w.SpreadRefills(true)
+			if wiped {
+				w.wipe(name(0))
+			}
+			w.set(name(0), condition)
+			for range 600 {
+				w.second()
+			}
+			if left := w.Usage(name(0)).Replicas; left > 0 {
+				t.Errorf("with refills %v, a node in condition %v keeps %d replicas for ten minutes", wiped, condition, left)
+			}
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/history"
 	"heatsink/internal/rpc/wire"
@@ -323,6 +324,26 @@ func TestAPieceCountsTheBytesOfTheRunsThatItHolds(t *testing.T) {
 	for i, want := range []int64{all / 2, all / 2, 0, 0} {
 		if got := HistoryBytes(tb.parts[i].state); got < want-1 || got > want+1 {
 			t.Errorf("piece %d counts %d bytes of %d", i, got, all)
+		}
+	}
+}
+
+func TestALoweredRetentionFreesOldRowsAtOnce(t *testing.T) {
+	if knownbug.Fails(t, "H1022", `lowered from 24 hours to 1, it keeps 16 rows`) {
+		return
+	}
+	const gap, mostKept = 10 * time.Minute, 75 * time.Minute
+	for _, hours := range []uint32{1, 24} {
+		tb := newTable()
+		tb.setHistory(&wire.HistorySettings{Era: 1, Shards: 1, KeepS: hours * 3600})
+		for i := range 16 {
+			tb.do(increment(keyOf(i, 0)))
+			tb.wait(gap)
+		}
+		tb.setHistory(&wire.HistorySettings{Era: 1, Shards: 1, KeepS: 3600})
+		tb.wait(time.Minute)
+		if young, kept := int(mostKept/gap), tb.stored(store.History); kept > young+1 { // one is the mark
+			t.Errorf("lowered from %d hours to 1, it keeps %d rows, of which %d are under %v old", hours, kept, young, mostKept)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -317,4 +318,23 @@ func TestTheFirstPassBeginsWhenAnUpgradeIsFinished(t *testing.T) {
 		t.Fatal("the pass is still owed")
 	}
 	st.wantDisputed(200, "[1 [a c] 0 [b]]")
+}
+
+// The entries are all proposed in one turn, ahead of every request. The command repeats its order, so the rest could wait.
+func TestOneOrderBeginsOnlySoManyComparisons(t *testing.T) {
+	if knownbug.Fails(t, "H1025", `one call logged an order in 600 partitions`) {
+		return
+	}
+	const batch = 256 // as for control's own commands
+	st := &audit{stage: newStage(t, "a", "b", "c")}
+	starts, ordered := st.divide(600), 0
+	st.begin()
+	for _, hash := range starts {
+		if st.holder("a", hash).replica.State().Comparison.GetOrder() == st.orders {
+			ordered++
+		}
+	}
+	if ordered == 0 || ordered > batch {
+		t.Errorf("one call logged an order in %d partitions, want 1 to %d", ordered, batch)
+	}
 }

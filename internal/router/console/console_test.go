@@ -7,10 +7,12 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/router/inspect"
 	"heatsink/internal/rpc/wire"
 )
@@ -158,5 +160,19 @@ func TestEveryFileIsServedUnderThePolicy(t *testing.T) {
 		if w.Code != http.StatusOK || w.Header().Get("Content-Security-Policy") != policy {
 			t.Errorf("%s: %d, %v", file, w.Code, w.Header())
 		}
+	}
+}
+
+// No test here has a browser, so this reads the page's source.
+func TestNoColumnOfBytesIsHeadedAsACount(t *testing.T) {
+	if knownbug.Fails(t, "H1380", `the column "Records" holds bytes`) {
+		return
+	}
+	source, err := web.ReadFile("web/cluster.js")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, column := range regexp.MustCompile(`\["(Records|Items|Replicas)", "number", \w+ => bytes\(`).FindAllSubmatch(source, -1) {
+		t.Errorf("the column %q holds bytes", column[1])
 	}
 }
