@@ -115,6 +115,18 @@ func (d *dater) log(m *wire.Misdating) bool {
 	return d.l.g.replica.AsLeader().Propose(d.l.s.now, &wire.Command{Kind: &wire.Command_Misdating{Misdating: m}})
 }
 
+// dateLostCommit gives a commit time to a lock whose true one has been lost, or zero if nothing is shipped. The transaction's other items
+// have the true one, which lies between the lock's timestamp and this. So it gives up those seconds, and reports whether it could.
+func (d *dater) dateLostCommit(lockedUs uint64) (commitUs uint64, ok bool) {
+	st := d.l.g.replica.State()
+	if st.History.GetShipping() == nil {
+		return 0, true
+	}
+	commitUs = max(clockOf(d.l.s.host, d.l.g.applied()).us, st.TimestampUs)
+	defer d.l.s.runQueue.add(d.l.g)
+	return commitUs, d.log(&wire.Misdating{FromUs: lockedUs, ToUs: commitUs, LeadUs: math.MaxInt64})
+}
+
 func (d *dater) offsetOf(us uint64) int64 {
 	return int64(us) - d.l.s.host.cfg.Env.Elapsed().Microseconds()
 }

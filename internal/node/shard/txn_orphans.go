@@ -42,7 +42,9 @@ func (s *Shard) SettleLocks(now time.Duration, orders *wire.LockOrders) (orphans
 			switch {
 			case lock.releasing:
 			case slices.Contains(orders.Commit, lock.Attempt):
-				g.lead.settler.release(lock, &wire.Settlement{Kind: wire.Settlement_COMMITTED})
+				if commitUs, ok := g.lead.dater.dateLostCommit(lock.TimestampUs); ok {
+					g.lead.settler.release(lock, &wire.Settlement{Kind: wire.Settlement_COMMITTED, CommitUs: commitUs})
+				}
 			case slices.Contains(orders.Abort, lock.Attempt):
 				g.lead.settler.release(lock, &wire.Settlement{Kind: wire.Settlement_ABORTED})
 			}

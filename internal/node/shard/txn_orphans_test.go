@@ -68,3 +68,18 @@ func TestASalvagedPartitionTellsItsTablesDeletionThatOutcomesMayBeLost(t *testin
 		t.Errorf("it answers %v", result)
 	}
 }
+
+// D1101. The transaction's other items have its true commit time, which can be any after the lock's.
+func TestAnOperatorsCommitGivesUpTheSecondsSinceTheLock(t *testing.T) {
+	st := newShippedStage(t)
+	anchor := &wire.Party{Table: testTable + 1, Hosts: []string{"b"}}
+	st.orderAt("b", &wire.AdminOp{Table: anchor.Table, OutcomesLost: true, Kind: &wire.AdminOp_DropTable{DropTable: &wire.Empty{}}})
+	st.prepare(1, 1, anchor)
+	st.prepare(2, 2, anchor)
+	st.run(time.Minute)
+	before := st.ship(2)
+	wantOperatorToDecide(st.stage)
+	if m := st.ship(3).Misdatings; len(m) != 1 || m[0].FromUs != before.LockedUs || m[0].ToUs < before.ClockUs+60e6 {
+		t.Errorf("the lock was there from %d until a minute after %d, and it gives up %v", before.LockedUs, before.ClockUs, m)
+	}
+}
