@@ -24,6 +24,8 @@ const (
 	RoundsInBatch = 16
 	// LinkShelf holds the links. Each other shelf's number is a recovery period, in days.
 	LinkShelf = 0
+	// spareSuffix names the second copy of a file of links. One file has all tables' links, and only those lead to the earlier ones.
+	spareSuffix = ".spare"
 )
 
 func lineFolder(line uint64) string { return "history/" + keyspace.Format(line) }
@@ -38,11 +40,12 @@ type Packer struct {
 	folder string
 	name   string // of the open file
 	data   []byte
+	spare  bool // it writes each file twice
 }
 
 // NewPacker returns one that has written nothing.
 func (s *Store) NewPacker(line uint64, shelf uint32, round uint64) *Packer {
-	return &Packer{store: s, folder: batchFolder(line, shelf, round)}
+	return &Packer{store: s, folder: batchFolder(line, shelf, round), spare: shelf == LinkShelf}
 }
 
 // NewPackerIn returns one for sections that are no part of any history.
@@ -66,6 +69,11 @@ func (p *Packer) Flush(ctx context.Context) error {
 	data := p.data
 	if p.data = p.data[:0]; len(data) == 0 {
 		return nil
+	}
+	if p.spare {
+		if err := p.store.bucket.Put(ctx, p.name+spareSuffix, data); err != nil {
+			return err
+		}
 	}
 	return p.store.bucket.Put(ctx, p.name, data)
 }

@@ -1,7 +1,7 @@
 // Package shipped is the form that tables' histories take in the store of backups, for point-in-time recovery:
 //
 //	history/manifests/LINE-ROUND       a SHA-256, and then the compressed wire.ShippingManifest that it is of
-//	history/LINE/SHELF/BATCH/NAME      parts, end to end: sections of changes, or links
+//	history/LINE/SHELF/BATCH/NAME      parts, end to end: sections of changes, or links, which are also in NAME.spare
 //	data/base-LINE-ROUND-TABLE/NAME    a base: a backup's files, without a summary
 //
 // Each round, nodes write sections, and control writes a link for each table that has any, and then a manifest. That lists every
@@ -101,6 +101,13 @@ func (s *Store) read(ctx context.Context, part *wire.StoredPart) ([]byte, error)
 // Link reads one. Like every read, it fails with archive.ErrDamaged unless the store has just what was written.
 func (s *Store) Link(ctx context.Context, part *wire.StoredPart) (*wire.ShippedLink, error) {
 	data, err := s.read(ctx, part)
+	if errors.Is(err, archive.ErrDamaged) && part != nil {
+		spare := part.CloneVT()
+		spare.File += spareSuffix
+		if again, failure := s.read(ctx, spare); !errors.Is(failure, archive.ErrDamaged) { // release 0.5 wrote none
+			data, err = again, failure
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

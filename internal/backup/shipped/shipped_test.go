@@ -147,7 +147,14 @@ func (c *cluster) wantRestorable(t *testing.T) {
 	}
 }
 
-func (c *cluster) objects(folder string) int { return len(must(c.bucket.List(ctx, folder))) }
+// objects counts a file and its spare as one.
+func (c *cluster) objects(folder string) int {
+	names := map[string]bool{}
+	for name := range must(c.bucket.List(ctx, folder)) {
+		names[strings.TrimSuffix(name, ".spare")] = true
+	}
+	return len(names)
+}
 
 func (c *cluster) size() int { return c.objects("history") + c.objects("data") }
 
@@ -260,6 +267,12 @@ func TestNoDamageGivesAWrongRestore(t *testing.T) {
 	}
 	files := must(c.bucket.List(ctx, "history/0000000000000001"))
 	maps.Copy(files, must(c.bucket.List(ctx, "data")))
+	for name := range files { // as release 0.5 left it, so that every file matters
+		if strings.HasSuffix(name, ".spare") {
+			must(0, c.bucket.Delete(ctx, name))
+			delete(files, name)
+		}
+	}
 	noticed, r := 0, rand.New(rand.NewPCG(1, 2))
 	for name := range files {
 		sound := must(c.bucket.Get(ctx, name))
@@ -281,6 +294,20 @@ func TestNoDamageGivesAWrongRestore(t *testing.T) {
 	}
 	if noticed != len(files)-3 { // all but the base's marker, and the first round's section and link
 		t.Errorf("damage to %d of %d files was noticed", noticed, len(files))
+	}
+}
+
+// H1100.
+func TestNoOneFileOfLinksIsNeeded(t *testing.T) {
+	c := newCluster(map[uint64]*table{1: {days: 1}, 2: {days: 1}})
+	c.runDays(3)
+	for name := range must(c.bucket.List(ctx, "history/0000000000000001/0")) {
+		sound := must(c.bucket.Get(ctx, name))
+		must(0, c.bucket.Put(ctx, name, make([]byte, len(sound))))
+		c.wantRestorable(t)
+		must(0, c.bucket.Delete(ctx, name))
+		c.wantRestorable(t)
+		must(0, c.bucket.Put(ctx, name, sound))
 	}
 }
 
