@@ -81,7 +81,7 @@ func (a *Access) describeSet(ctx context.Context, id string) (set setContents, _
 			switch member.Outcome {
 			case "SAVED":
 				set.saved = append(set.saved, member)
-			case "MISSED":
+			case "MISSED", "GONE":
 				set.missed = append(set.missed, member.TableName)
 			}
 		}
@@ -144,7 +144,7 @@ func (c *BackupAll) Run(ctx context.Context) error {
 	case !set.restorable():
 		return errors.New(set.whyUnusable())
 	case len(set.missed) > 0:
-		return fmt.Errorf("backup set %s holds %d tables, but these could not be backed up: %s", id, len(set.saved), someOf(set.missed))
+		return fmt.Errorf("backup set %s holds %d tables, but these could not be backed up, or were deleted before their turn: %s", id, len(set.saved), someOf(set.missed))
 	default:
 		return c.say(set.backupSet, "Backed up %s as set %s.", english.Plural(len(set.saved), "table", ""), id)
 	}

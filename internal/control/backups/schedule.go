@@ -70,7 +70,7 @@ func (s Schedule) expired(own []*wire.BackupSet, dateMs int64) (expired []*wire.
 	for _, set := range slices.Backward(own) {
 		if s.Keep > 0 && covered >= s.Keep && s.hasOutlived(set, newest, dateMs) {
 			expired = append(expired, set)
-		} else if set.Status == wire.BackupSet_AVAILABLE {
+		} else if supersedes(set) {
 			covered, newest = covered+s.Every, cmp.Or(newest, set)
 		}
 	}
@@ -162,6 +162,9 @@ func (s *scheduler) checkHome(c *controller.Controller) {
 	}
 }
 
+// supersedes reports whether a set has every table that outlived it. Tables that come and go daily must not stop all expiry.
+func supersedes(set *wire.BackupSet) bool { return restorable(set) && set.Missed == 0 }
+
 func newScheduleID() uint64 { return rand.Uint64() | 1 }
 
 func (s *scheduler) meetsTwin(own []*wire.BackupSet) bool {
@@ -243,7 +246,7 @@ func (s *scheduler) lostTable(ctx context.Context, set, newest *wire.BackupSet) 
 func (s *scheduler) retire(ctx context.Context, set, newest *wire.BackupSet, own []*wire.BackupSet) error {
 	err := s.checkWhole(ctx, newest)
 	spare := func(other *wire.BackupSet) bool {
-		return other != set && other != newest && other.Status == wire.BackupSet_AVAILABLE
+		return other != set && other != newest && supersedes(other)
 	}
 	if err == nil && restorable(set) && !slices.ContainsFunc(own, spare) {
 		err = s.verify(ctx, newest)

@@ -1,6 +1,7 @@
 package backups
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -49,6 +50,7 @@ func (s *Sets) deletedMembers(ctx context.Context, sets []*wire.BackupSet, limit
 }
 
 // recount returns the members of a restorable set. Those whose backups have been deleted count as missed, there and in the set.
+// A table that was deleted before its turn leaves the set incomplete too, though it isn't counted.
 func (s *Sets) recount(ctx context.Context, set *wire.BackupSet, deleted map[string]bool) ([]*wire.BackupSetMember, error) {
 	members, err := s.m.store.Members(ctx, set)
 	for _, member := range members {
@@ -56,6 +58,9 @@ func (s *Sets) recount(ctx context.Context, set *wire.BackupSet, deleted map[str
 			member.Outcome = wire.BackupSetMember_MISSED
 			set.Status, set.Missed, set.Done = wire.BackupSet_INCOMPLETE, set.Missed+1, set.Done-1
 			set.Problem = "the backup of table " + member.Table + " has been deleted"
+		} else if member.Outcome == wire.BackupSetMember_GONE {
+			set.Status, set.Done = wire.BackupSet_INCOMPLETE, set.Done-1
+			set.Problem = cmp.Or(set.Problem, "table "+member.Table+" was deleted before its turn")
 		}
 	}
 	return members, err

@@ -272,7 +272,7 @@ func TestWhichSetsHaveExpired(t *testing.T) {
 			set := &wire.BackupSet{Number: uint64(i), CreatedMs: int64(i) * day.Milliseconds(), Schedule: 1, Status: wire.BackupSet_AVAILABLE, KeepMs: day.Milliseconds()}
 			switch letter {
 			case 'i', 'I':
-				set.Status = wire.BackupSet_INCOMPLETE
+				set.Status, set.Missed = wire.BackupSet_INCOMPLETE, 1
 			case 'd':
 				set.Status = wire.BackupSet_DAMAGED
 			case 'f':
@@ -323,6 +323,28 @@ func TestASetIsIncompleteOnceOneOfItsBackupsHasBeenDeleted(t *testing.T) {
 			c.check(os.Remove(c.inStore("data/" + id + "/" + set.List.Name)))
 			if set := c.after(s, 0)[0]; set.Status != wire.BackupSet_DAMAGED {
 				t.Errorf("without its list, it is %v", set)
+			}
+		})
+	})
+}
+
+// D1100.
+func TestASetThatLacksADeletedTableIsIncompleteAndLetsOlderOnesExpire(t *testing.T) {
+	withSets(t, Schedule{}, func(c *setCluster) {
+		c.elect(func(s *Sets) {
+			c.addTables(s, 60)
+			c.create(s)
+			time.Sleep(time.Second / 2)
+			c.look(s, func(s *controller.Controller, now time.Duration) {
+				members := s.BackupSets.Tables()
+				last := members[len(members)-1].Table
+				_, err := s.UpdateTable(now, &wire.TableUpdate{Name: last, DeletionProtection: new(false)})
+				c.check(err)
+				_, err = s.DeleteTable(now, c.origin().Call, last)
+				c.check(err)
+			})
+			if set := c.after(s, 0)[0]; set.Status != wire.BackupSet_INCOMPLETE || set.Done != 60 || set.Problem == "" || !supersedes(set) {
+				c.Error(set)
 			}
 		})
 	})

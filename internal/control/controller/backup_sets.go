@@ -159,10 +159,10 @@ func (b *BackupSets) Tables() (members []*wire.BackupSetMember) {
 	return members
 }
 
-// Gone reports whether a member's table has been deleted since it was listed. One that has taken its name takes its place.
+// Gone reports whether a member's table has been deleted since it was listed. One that has taken its name is another table, which lacks its writes.
 func (b *BackupSets) Gone(member *wire.BackupSetMember) bool {
 	t, err := b.tables.named(member.Table)
-	return status.Code(err) == codes.NotFound || err == nil && t.Table.Status == wire.Table_DELETING
+	return status.Code(err) == codes.NotFound || err == nil && (t.Table.Status == wire.Table_DELETING || member.TableId != 0 && member.TableId != t.Table.Id)
 }
 
 // WasDeleted reports whether the catalog remembers the deletion of a member's table.

@@ -107,7 +107,8 @@ func TestABackupCanBeDeletedAsSoonAsItsRestoreHasBeenGivenUp(t *testing.T) {
 	wantCode(t, "with none", w.Backups.Delete(w.call(), "", backup), codes.OK)
 }
 
-func TestASetTakesATableThatHasReplacedAListedOne(t *testing.T) {
+// D1100.
+func TestASetTakesNoTableThatHasReplacedAListedOne(t *testing.T) {
 	w := newWorld(t, 3)
 	w.activeTable("players", 1)
 	member := w.BackupSets.Tables()[0]
@@ -116,9 +117,9 @@ func TestASetTakesATableThatHasReplacedAListedOne(t *testing.T) {
 	if !w.BackupSets.Gone(member) {
 		t.Error("a deleted table is still wanted")
 	}
-	later := w.activeTable("players", 1)
+	w.activeTable("players", 1)
 	wantCode(t, "starting its backup", w.BackupSets.Start(w.call(), new(wire.BackupSet), member), codes.OK)
-	if jobs := w.Backups.Jobs(); len(jobs) != 1 || jobs[0].Backup.Table.Id != later.Id {
+	if jobs := w.Backups.Jobs(); len(jobs) != 0 || !w.BackupSets.Gone(member) {
 		t.Errorf("the jobs are %v", jobs)
 	}
 }

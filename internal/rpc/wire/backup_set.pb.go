@@ -28,7 +28,7 @@ type BackupSet_Status int32
 const (
 	BackupSet_CREATING   BackupSet_Status = 0
 	BackupSet_AVAILABLE  BackupSet_Status = 1
-	BackupSet_INCOMPLETE BackupSet_Status = 2 // it has ended, and some tables were missed. In answers, also if a backup of one has been deleted since
+	BackupSet_INCOMPLETE BackupSet_Status = 2 // it has ended, and some tables were missed. In answers, also if one is GONE, or its backup has been deleted since
 	BackupSet_DELETING   BackupSet_Status = 3
 	BackupSet_DAMAGED    BackupSet_Status = 4 // its summary can't be read
 	BackupSet_FAILED     BackupSet_Status = 5 // it was begun before the catalog's latest founding, and had not ended. Only that catalog knows it
