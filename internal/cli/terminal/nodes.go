@@ -41,6 +41,11 @@ func (c *Drain) Run(ctx context.Context) error {
 	answer, err := c.change(ctx, "DrainNode")
 	if err == nil && c.Wait {
 		answer, err = nodeAnswer{}, c.awaitEmpty(ctx)
+	} else if err == nil && answer.Replicas == 0 {
+		var s inspect.Cluster
+		if s, err = c.describeCluster(ctx); err == nil && s.InDoubt {
+			return c.say(object{}, `Draining %s. Control can't yet account for every table and node, so it may not be empty. "heatsink status" says why.`, c.Node)
+		}
 	}
 	switch {
 	case err != nil:
@@ -59,12 +64,19 @@ func (c *Drain) awaitEmpty(ctx context.Context) error {
 			return err
 		}
 		i := slices.IndexFunc(s.Nodes, func(n inspect.Node) bool { return n.Address == c.Node })
-		if i < 0 || s.Nodes[i].Replicas == 0 {
+		switch {
+		case s.InDoubt: // its counts prove nothing
+			if round%tellEvery == 0 {
+				fmt.Fprintln(os.Stderr, `Control can't yet account for every table and node. "heatsink status" says why.`)
+			}
+		case i < 0 || s.Nodes[i].State == "up":
+			return fmt.Errorf("%s is no longer being drained: it has been undrained or removed, or control has lost its catalog", c.Node)
+		case s.Nodes[i].State == "drained":
 			return nil
-		}
-		if round%tellEvery == 0 && s.Moves == 0 {
+		case round%tellEvery != 0:
+		case s.Moves == 0:
 			fmt.Fprintf(os.Stderr, "%d replicas left, and none is moving. Is another node up that could take them?\n", s.Nodes[i].Replicas)
-		} else if round%tellEvery == 0 {
+		default:
 			fmt.Fprintf(os.Stderr, "%d replicas left\n", s.Nodes[i].Replicas)
 		}
 		if err := sleep(ctx, pollEvery); err != nil {

@@ -96,7 +96,7 @@ func (c *RestoreAll) planSet(ctx context.Context) (*restorePlan, error) {
 	plan := &restorePlan{source: "from set " + set.ID, again: "The same command", answer: object{"SetId": set.ID}, missing: map[string]error{}}
 	for _, table := range set.missed {
 		if c.wants(table) {
-			plan.missing[table] = errors.New("it could not be backed up when this set was made, or its backup has been deleted. Restore it from another")
+			plan.missing[table] = errors.New("it could not be backed up when this set was made, or was deleted before its turn, or its backup has been deleted. Restore it from another")
 		}
 	}
 	for _, member := range set.saved {
@@ -159,6 +159,11 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 		return fmt.Errorf("%d tables have been restored, and these have not: %s.\nThe reasons are above. %s tries them again", tally.done, someOf(tally.failed), plan.again)
 	}
 	plan.answer["Tables"] = tally.done
+	if slices.Sort(tally.earlier); len(tally.earlier) > 0 {
+		plan.answer["RestoredEarlier"] = tally.earlier
+		return c.say(plan.answer, "Restored %s %s. These had been restored earlier, and have been left as they are, with any later writes: %s. For fresh copies, give another --suffix.",
+			english.Plural(tally.done-len(tally.earlier), "table", ""), plan.source, someOf(tally.earlier))
+	}
 	return c.say(plan.answer, "Restored %s %s.", english.Plural(tally.done, "table", ""), plan.source)
 }
 
@@ -208,6 +213,10 @@ func (c *RestoreAll) restore(ctx context.Context, wanted tableRestore, tally *re
 			restore.Problem = "a table of this name is being deleted"
 		case !wanted.madeIt(restore) || !restore.WithSettings:
 			return errTaken
+		case !seen && table.TableStatus != "CREATING": // it may have been in use for long
+			tally.noteEarlier(wanted.name)
+			seen = true
+			continue
 		case table.TableStatus != "CREATING" && !slices.Contains(table.GlobalSecondaryIndexes, indexStatus{"CREATING"}):
 			if restore.Problem != "" { // it refuses writes for now
 				fmt.Fprintf(os.Stderr, "%s: %s\n", harmless(wanted.name), harmless(restore.Problem))
@@ -253,7 +262,8 @@ type restoreTally struct {
 	mu        sync.Mutex
 	all, done int
 	failed    []string
-	problem   string // one that has been noted since the last report
+	earlier   []string // those that an earlier command had restored
+	problem   string   // one that has been noted since the last report
 	progress  rate.Sometimes
 }
 
@@ -265,6 +275,12 @@ func (t *restoreTally) note(table, problem string) {
 		t.problem = table + ": " + problem
 	}
 	t.report()
+}
+
+func (t *restoreTally) noteEarlier(table string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.earlier = append(t.earlier, table)
 }
 
 func (t *restoreTally) end(table string, err error) {

@@ -85,7 +85,11 @@ func (c *RestoreAll) findSecond(ctx context.Context, wanted second, present []st
 		if err != nil {
 			return restoreSource{}, err
 		}
+		copied := wanted == 0 && c.FromCluster == "" && hasCopiesOfOthers(all, c.Suffix, c.selects)
 		found, err := sourceOf(slices.DeleteFunc(all, func(t timeline) bool { return !c.selects(t) }), wanted, present)
+		if copied && found.rivals != "" {
+			return found, errWhichCluster
+		}
 		timelines, at := found.timelines, found.at
 		newer := slices.IndexFunc(timelines, func(t timeline) bool { return t.Own && !t.Ended && t.latest() > at && !t.holds(at) })
 		if err != nil || wanted != 0 || newer < 0 || time.Since(began) > catchUp {

@@ -110,6 +110,23 @@ func ofOneCluster(all []timeline, at second, present []string) ([]timeline, erro
 	return nil, errWhichCluster
 }
 
+// hasCopiesOfOthers reports whether one of the chosen tables may be this very command's copy of another cluster's. That this cluster
+// has it is then no sign that this cluster is meant: the command may have been interrupted.
+func hasCopiesOfOthers(all []timeline, suffix string, chosen func(timeline) bool) bool {
+	own, theirs := map[string]bool{}, map[string]bool{}
+	for _, t := range all {
+		if t.Own {
+			own[t.TableName] = own[t.TableName] || !t.Ended
+		} else {
+			theirs[t.TableName] = true
+		}
+	}
+	return slices.ContainsFunc(all, func(t timeline) bool {
+		source, isCopy := strings.CutSuffix(t.TableName, suffix)
+		return t.Own && !t.Ended && isCopy && theirs[source] && !own[source] && chosen(t)
+	})
+}
+
 // checkDescent fails if this cluster has a table by the name of one of another's, and didn't restore it from that. Its own may then be meant.
 func (c *RestoreAll) checkDescent(ctx context.Context, theirs []timeline, present []string) error {
 	ids := map[string][]string{}

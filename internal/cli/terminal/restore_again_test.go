@@ -1,0 +1,59 @@
+package terminal
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"heatsink/internal/cli/client"
+)
+
+// restoreAllWith runs the command against a router that gives these answers, by the call's name. It returns all that the command says.
+func restoreAllWith(t *testing.T, c RestoreAll, answers map[string]string) string {
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, call, _ := strings.Cut(r.Header.Get("X-Amz-Target"), ".")
+		fmt.Fprint(w, answers[call])
+	}))
+	defer router.Close()
+	var out strings.Builder
+	c.Access = Access{client: client.New([]string{router.URL}, "id", "secret"), out: &out}
+	err := c.Run(t.Context())
+	return fmt.Sprint(out.String(), "error: ", err)
+}
+
+// D1104.
+func TestARestoreOfLatestDoesNotTakeItsOwnCopiesForWhatIsMeant(t *testing.T) {
+	said := restoreAllWith(t, RestoreAll{At: "latest", Suffix: "-r", DryRun: true}, map[string]string{
+		"DescribeBackupSet": `{}`, "ListTables": `{"TableNames": ["players-r"]}`,
+		"ListTimelines": `{"Timelines": [
+			{"TableName": "guilds", "Cluster": "lost", "Windows": [{"First": 100, "Last": 200}]},
+			{"TableName": "players", "Cluster": "lost", "Windows": [{"First": 100, "Last": 200}]},
+			{"TableName": "players-r", "Cluster": "ours", "Own": true, "Windows": [{"First": 300, "Last": 400}]}]}`,
+	})
+	if !strings.Contains(said, "several clusters could be meant") {
+		t.Error(said)
+	}
+}
+
+// D1106.
+func TestATableThatWasRestoredEarlierIsNotCountedAsRestoredNow(t *testing.T) {
+	said := restoreAllWith(t, RestoreAll{Set: "set"}, map[string]string{
+		"DescribeBackupSet": `{"Set": {"SetId": "set", "Status": "AVAILABLE"}, "Members": [{"TableName": "gold", "BackupArn": "arn", "Outcome": "SAVED"}]}`,
+		"DescribeTable":     `{"Table": {"TableStatus": "ACTIVE", "RestoreSummary": {"SourceBackupArn": "arn", "WithSettings": true}}}`,
+	})
+	if !strings.Contains(said, "Restored 0 tables") || !strings.Contains(said, "with any later writes: gold.") || !strings.HasSuffix(said, "error: <nil>") {
+		t.Error(said)
+	}
+}
+
+// D1100.
+func TestARestoreNamesATableThatWasDeletedBeforeItsTurnInTheSet(t *testing.T) {
+	said := restoreAllWith(t, RestoreAll{Set: "set", DryRun: true}, map[string]string{
+		"DescribeBackupSet": `{"Set": {"Status": "AVAILABLE"}, "Members": [{"TableName": "gold", "Outcome": "GONE"}, {"TableName": "players", "Outcome": "SAVED"}]}`,
+	})
+	if !strings.Contains(said, "could not be restored: gold") {
+		t.Error(said)
+	}
+}
