@@ -509,6 +509,20 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F1000](f1000-a-grown-table-is-restored-into-one-partition.md) | a table that had grown since its base took five times as long to restore to a time | fixed |
 | [D1031](d1031-bad-deploy-drops-deletion-protection.md) | the runbook for a bad deploy left the live tables without deletion protection | fixed |
 
+**Found in 0.5: the operator's tools**
+
+| | what happened | state |
+|---|---|---|
+| [D1100](d1100-a-set-takes-a-tables-successor.md) | a complete set lacked a table that was deleted while it was being made, or held its empty successor | fixed |
+| [D1101](d1101-a-settled-transaction-is-restored-in-half.md) | after `settle-locks --commit`, restores of healthy tables split acknowledged transactions | fixed |
+| [D1102](d1102-a-restore-takes-stale-settings.md) | a restore to a time got the indexes, budget and tags of up to a minute ago | fixed |
+| [D1103](d1103-a-clone-takes-the-originals-past.md) | a clone's restore of its own table gave the original's items | fixed |
+| [D1104](d1104-an-interrupted-restore-of-latest-ends-early.md) | an interrupted `restore-all --at latest --suffix`, run again, restored its own copies and succeeded | fixed |
+| [D1105](d1105-drain-calls-a-full-node-empty.md) | `drain --wait` called a node empty that held all its replicas | fixed |
+| [D1106](d1106-a-repeated-restore-passes-off-spoiled-tables.md) | a repeated `restore-all` said "Restored" of tables that had been written to since | fixed |
+| [H1100](h1100-one-damaged-file-spoils-every-time.md) | one damaged file of links spoiled every restorable time of every table in it | fixed |
+| [H1102](h1102-a-power-cut-and-a-full-store-stop-restores.md) | after a power cut, a store that refused writes stopped the restores of live tables | fixed |
+
 **Found in 0.5: clusters that share a store**
 
 | | what happened | state |

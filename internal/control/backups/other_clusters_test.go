@@ -138,3 +138,55 @@ func TestAClientTokenBelongsToOneCluster(t *testing.T) {
 		})
 	})
 }
+
+// D1103.
+func TestACopyInheritsNothingThatTheOriginalShippedAfterItWasMade(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newShippingCluster(t)
+			var copied *wire.ShippingManifest
+			c.shipping(time.Minute, func(s *Shipper) {
+				time.Sleep(5*time.Minute + time.Second)
+				copied = s.Manifest()
+			})
+			clone := c.refounded()
+			copiedUs := shipped.OpenWindow(copied.Tables[0]).ToUs
+			clone.agent.marks = []*wire.ShippingState_Mark{{Line: copied.Line, Round: copied.Round, ClockUs: copiedUs}}
+			c.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
+			c.bucket.Refuse = func(string, bool) bool { return full }
+			clone.shipping(time.Minute, func(s *Shipper) {
+				for _, when := range []string{"at once", "later"} {
+					for offset, want := range map[int64]codes.Code{0: codes.OK, 120: codes.OutOfRange} {
+						_, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", AtS: int64(copiedUs/1e6) + offset})
+						if status.Code(err) != want {
+							t.Errorf("%s, %d s after the copy, with a full store %v: %v", when, offset, full, err)
+						}
+					}
+					time.Sleep(5 * time.Minute)
+				}
+				if !full {
+					_, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", Line: copied.Line, AtS: int64(copiedUs/1e6) + 120})
+					c.check(err)
+				}
+			})
+		})
+	}
+}
+
+// H1102.
+func TestAFoundingKeepsItsPastWhileTheStoreRefusesWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
+		at, next := time.Now().Unix()-120, c.refounded()
+		for _, full := range []bool{true, true, false} {
+			c.bucket.Refuse = func(string, bool) bool { return full }
+			next.shipping(time.Minute, func(s *Shipper) {
+				time.Sleep(5 * time.Minute)
+				if _, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", AtS: at}); err != nil {
+					t.Errorf("with a full store %v: %v", full, err)
+				}
+			})
+		}
+	})
+}

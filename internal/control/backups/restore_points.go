@@ -77,8 +77,17 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 			}
 		}
 	}
-	list.More = len(names) > namesInPage
-	return list, nil
+	if list.More = len(names) > namesInPage; request.OnlyOwn { // which asks only for times
+		return list, nil
+	}
+	return list, ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		for _, t := range list.Timelines {
+			if live := c.Shipping.Describe(t.TableId); t.Own && live != nil {
+				t.Tags = live.Tags
+			}
+		}
+		return nil
+	})
 }
 
 func namesAfter(pasts []*past, after string) (names []string) {
@@ -95,17 +104,8 @@ func (ps *Pasts) own(ctx context.Context) (*past, error) {
 	if latest := ps.shipper.manifest.Load(); latest != nil {
 		return ps.cache.ofOwn(shipped.Reviewed(latest.ShippingManifest, ps.shipper.clock().Record)), nil
 	}
-	var manifest *wire.ShippingManifest
-	var line uint64
-	err := ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
-		line, _ = c.Shipping.Line()
-		return nil
-	})
-	if err == nil && line != 0 {
-		manifest, err = shipped.In(ps.m.store.Archive).Latest(ctx, line)
-		err = storeFailure(err)
-	}
-	return pastOf(shipped.Reviewed(manifest, ps.shipper.clock().Record), true), err
+	manifest, err := ps.shipper.stored(ctx)
+	return pastOf(shipped.Reviewed(manifest, ps.shipper.clock().Record), true), storeFailure(err)
 }
 
 // others returns the past of one line, or for zero those of all other clusters.
@@ -133,8 +133,11 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 		return nil, err
 	}
 	q := pointQuery{wanted: wanted, own: own}
+	var live *wire.Table
 	err = ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) (err error) {
-		q.present, err = c.DescribeTable(wanted.Table)
+		if q.present, err = c.DescribeTable(wanted.Table); err == nil {
+			live = c.Shipping.Describe(q.present.Id).CloneVT()
+		}
 		return err
 	})
 	if err != nil && status.Code(err) != codes.NotFound {
@@ -156,9 +159,16 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	if err != nil {
 		return nil, storeFailure(err)
 	}
-	// As in DynamoDB, the settings are the latest, and only the items are of that second.
+	// As in DynamoDB, the settings are the latest, and only the items are of that second. The manifest's are as of its round.
 	backup, table := base.CloneVT(), found.table.Table.CloneVT()
-	table.Items, table.Bytes, table.IndexCounts = base.Table.Items, max(base.Table.Bytes, table.ItemBytes()), nil
+	bytes := max(base.Table.Bytes, table.ItemBytes())
+	if found.past.own && live.GetId() == table.Id {
+		if live.GetRecoveryDays() == 0 { // as it was while it had this history
+			live.RecoveryDays = table.RecoveryDays
+		}
+		table = live
+	}
+	table.Items, table.Bytes, table.IndexCounts = base.Table.Items, bytes, nil
 	backup.Table, backup.CreatedMs, backup.HasRequestIds = table, found.second*1000, true
 	backup.Point = &wire.RestorePoint{
 		Table: table.Name, TableId: table.Id, Line: found.past.manifest.Line, AtS: found.second, LastLink: stretch.Last, AfterLink: stretch.After,

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -89,6 +90,26 @@ func TestARestoreIsSizedForWhatItsTableHasGrownToSinceItsBase(t *testing.T) {
 			found, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", Latest: true})
 			if err != nil || found.Table.Bytes != 1<<29 {
 				t.Errorf("it is restored from %v, %v", found, err)
+			}
+		})
+	})
+}
+
+// D1102.
+func TestARestoreHasTheSettingsThatNoRoundHasShippedYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5*time.Minute + 30*time.Second)
+			c.change(s, func(state *controller.Controller, now time.Duration) (*wire.Table, error) {
+				return state.UpdateTable(now, &wire.TableUpdate{Name: "players", DeletionProtection: new(true), SetTags: map[string]string{"game": "cup"}})
+			})
+			found, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", Latest: true})
+			if err != nil || !found.Table.DeletionProtection {
+				t.Errorf("it is restored from %v, %v", found, err)
+			}
+			if list, err := s.m.Pasts.ListTimelines(t.Context(), new(wire.TimelinesRequest)); err != nil || list.Timelines[0].Tags["game"] != "cup" {
+				t.Errorf("the timelines are %v, %v", list, err)
 			}
 		})
 	})

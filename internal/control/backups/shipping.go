@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/backup/archive"
 	"heatsink/internal/backup/shipped"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/clusterclock"
@@ -30,24 +29,25 @@ const passes = 3
 // A Shipper has tables' histories shipped to the store in rounds, for one term of the elected control process. Package shipped
 // decides what a round asks and what it achieves. Bases (shipping_bases.go) and pruning (shipping_prune.go) go on beside the rounds.
 type Shipper struct {
-	m        *Manager
-	store    *shipped.Store
-	every    time.Duration
-	date     func() int64
-	clock    func() clusterclock.Reading
-	wake     chan struct{}
-	bases    *baseMaker
-	edits    editQueue
-	audit    fileAudit
-	manifest atomic.Pointer[latestManifest]
+	m         *Manager
+	store     *shipped.Store
+	every     time.Duration
+	date      func() int64
+	clock     func() clusterclock.Reading
+	wake      chan struct{}
+	bases     *baseMaker
+	edits     editQueue
+	audit     fileAudit
+	manifest  atomic.Pointer[latestManifest]
+	inherited atomic.Pointer[wire.ShippingManifest] // stands for that until this founding has written one
 
 	// Only Run uses these.
 	described   map[uint64]uint64 // the versions of the tables' descriptions in the last manifest
 	checked     time.Time         // when that was made
 	owedAfterMs uint64            // the manifest's elapsed time when the last round of all tables began
-	marked      uint64            // the latest round that a partition has told of, which a catalog that was lost doesn't know
 
 	mu        sync.Mutex
+	marked    uint64    // the latest round that a partition has told of, which a catalog that was lost doesn't know
 	problem   string    // of the last round
 	soundAt   time.Time // when it was last known that nothing is behind but what the manifest shows
 	wanted    int       // tables whose recovery is on
@@ -132,11 +132,10 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 	var sources []controller.Source
 	var endings []*wire.Table
 	var line uint64
-	var own bool
 	ended, last := map[uint64]wire.ShippedTable_Ending{}, s.Manifest()
 	if err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 		sources = c.Shipping.Sources(s.described)
-		line, own = c.Shipping.Line()
+		line, _ = c.Shipping.Line()
 		endings = c.Shipping.Endings()
 		for _, t := range endings {
 			if why := c.Shipping.Ending(t.Id); why != wire.ShippedTable_NOT_ENDED && shipped.Find(last, t.Id) == nil {
@@ -183,7 +182,7 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 		err = s.store.CheckManifest(ctx, last.Line, last.Round)
 	}
 	if last == nil || errors.Is(err, fs.ErrNotExist) { // the store has been emptied, or isn't mounted
-		err = s.open(ctx, line, own, asked)
+		err = s.open(ctx, asked)
 		return err == nil, err
 	} else if err != nil {
 		return false, err
@@ -191,16 +190,26 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 	return s.ship(ctx, last, sources, asked, endings, ended, endsUs)
 }
 
-func (s *Shipper) begin(ctx context.Context, after uint64) (line, round uint64, err error) {
+// afterMarks notes a round that has been used, and returns the latest such.
+func (s *Shipper) afterMarks(round uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.marked = max(s.marked, round)
+	return s.marked
+}
+
+// begin takes the manifest that a round goes on from, which may be nil.
+func (s *Shipper) begin(ctx context.Context, last *wire.ShippingManifest) (line, round uint64, err error) {
+	after := s.afterMarks(last.GetRound())
 	err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
-		line, round = c.Shipping.BeginRound(max(after, s.marked))
+		line, round = c.Shipping.BeginRound(last.GetLine(), after)
 		return nil
 	})
 	return line, round, err
 }
 
 func (s *Shipper) ship(ctx context.Context, last *wire.ShippingManifest, sources, asked []controller.Source, endings []*wire.Table, ended map[uint64]wire.ShippedTable_Ending, endsUs map[uint64]uint64) (backlog bool, err error) {
-	line, number, err := s.begin(ctx, last.Round)
+	line, number, err := s.begin(ctx, last)
 	if err != nil {
 		return false, err
 	}
@@ -316,7 +325,7 @@ func (s *Shipper) ask(ctx context.Context, request *wire.ShipRequest, orders map
 			trouble = cmp.Or(trouble, err)
 			for i, shipment := range response.GetShipments() {
 				for _, m := range shipment.Marks {
-					s.marked = max(s.marked, m.Round)
+					s.afterMarks(m.Round)
 				}
 				if shipment.Problem == "" {
 					take(orders[i], shipment)
@@ -343,73 +352,6 @@ func (s *Shipper) call(ctx context.Context, address string, request *wire.ShipRe
 	}
 	return response, nil
 }
-
-// open finds the manifest to go on from. After a founding that begins a new line.
-func (s *Shipper) open(ctx context.Context, line uint64, own bool, sources []controller.Source) error {
-	if err := s.m.checkMounted(ctx); err != nil {
-		return err
-	}
-	last, err := s.store.Latest(ctx, line)
-	if err != nil && !errors.Is(err, archive.ErrDamaged) {
-		return err
-	}
-	if !own || last == nil {
-		if last, err = s.beginLine(ctx, last, sources); err != nil {
-			return err
-		}
-	}
-	s.described, s.checked, s.owedAfterMs = nil, time.Now(), last.ElapsedMs
-	s.manifest.Store(&latestManifest{last, s.checked})
-	return nil
-}
-
-// beginLine goes on from the latest manifest that the catalog or the partitions know of. Only they can tell this cluster's from its copy's.
-func (s *Shipper) beginLine(ctx context.Context, ancestor *wire.ShippingManifest, sources []controller.Source) (*wire.ShippingManifest, error) {
-	orders, marked, answered := map[string][]*wire.ShipOrder{}, map[uint64]bool{}, false
-	for _, t := range sources {
-		for _, p := range t.Partitions {
-			orders[p.Leader] = append(orders[p.Leader], &wire.ShipOrder{Table: t.ID, First: p.Hashes.First, Last: p.Hashes.Last})
-		}
-	}
-	trouble := s.ask(ctx, &wire.ShipRequest{Url: s.m.store.url}, orders, time.Now().Add(s.work()), func(_ *wire.ShipOrder, shipment *wire.Shipment) {
-		answered = true
-		for _, m := range shipment.Marks {
-			marked[m.Line] = true
-		}
-	})
-	if !answered && (trouble != nil || ancestor == nil) {
-		return nil, cmp.Or(trouble, errNothingToShip)
-	}
-	for _, line := range slices.Sorted(maps.Keys(marked)) {
-		m, err := s.store.Latest(ctx, line)
-		if err != nil && !errors.Is(err, archive.ErrDamaged) {
-			return nil, err
-		}
-		if m.GetRound() > ancestor.GetRound() {
-			ancestor = m
-		}
-	}
-	if ancestor == nil && len(marked) > 0 { // a catalog that was lost doesn't know that the store has been used, but the partitions do
-		if err := s.m.checkUsed(ctx, ""); err != nil {
-			return nil, err
-		}
-	}
-	line, round, err := s.begin(ctx, ancestor.GetRound())
-	if err != nil {
-		return nil, err
-	}
-	first := shipped.Follow(ancestor, line, round)
-	first.WrittenMs = s.date()
-	if err := errors.Join(s.m.store.MarkUsed(ctx), s.store.PutManifest(ctx, first)); err != nil {
-		return nil, err
-	}
-	return first, s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
-		c.Backups.NotePublished(s.m.store.url)
-		return nil
-	})
-}
-
-var errNothingToShip = errors.New("no table can be shipped yet")
 
 func (s *Shipper) note(err error) {
 	s.mu.Lock()

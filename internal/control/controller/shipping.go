@@ -104,15 +104,25 @@ func (s *Shipping) Sources(described map[uint64]uint64) (sources []Source) {
 			source.Bytes += p.bytes
 		}
 		if described[id] != source.Version {
-			source.Table = s.tables.describe(t)
-			source.Table.GlobalIndexes = slices.DeleteFunc(source.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
-			if source.Table.Closing { // it is restored as it was before
-				source.Table.Status, source.Table.Closing = wire.Table_ACTIVE, false
-			}
+			source.Table = s.Describe(id)
 		}
 		sources = append(sources, source)
 	}
 	return sources
+}
+
+// Describe returns a table with the settings that a restore is to give it, or nil if the catalog no longer has those, or may be behind.
+func (s *Shipping) Describe(id uint64) *wire.Table {
+	t := s.tables.byID[id]
+	if t == nil || !t.current() || t.Table.Status == wire.Table_DELETING && !t.Table.Closing {
+		return nil
+	}
+	table := s.tables.describe(t)
+	table.GlobalIndexes = slices.DeleteFunc(table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
+	if table.Closing { // it is restored as it was before
+		table.Status, table.Closing = wire.Table_ACTIVE, false
+	}
+	return table
 }
 
 // LetGo takes a table whose deletion need wait no longer for its history. It may be repeated.
@@ -159,14 +169,20 @@ func (s *Shipping) Line() (line uint64, own bool) {
 	return s.record.GetLine(), s.record != nil && s.record.Founding == s.founding
 }
 
-// BeginRound returns the founding's line, and a round that comes after any that it has begun, and after the one given.
+// Parent returns the line from which that one goes on, for as long as it may have no manifest of its own, or else zero.
+func (s *Shipping) Parent() uint64 { return s.record.GetParent() }
+
+// BeginRound takes the line of the last manifest. It returns the founding's line, and a round that comes after any that it has begun, and after the one given.
 // Its commit is a fence: whoever is elected later will find the manifests that were written before it.
-func (s *Shipping) BeginRound(after uint64) (line, round uint64) {
+func (s *Shipping) BeginRound(from, after uint64) (line, round uint64) {
 	line, own := s.Line()
 	if !own {
 		line = max(s.random.Uint64(), 1)
 	}
 	s.record = &wire.ShippingRecord{Line: line, Founding: s.founding, Round: max(s.record.GetRound(), after) + 1}
+	if from != line && s.levels.allows(level.ParentLines) {
+		s.record.Parent = from
+	}
 	s.out.put(shippingKey, s.record)
 	return line, s.record.Round
 }

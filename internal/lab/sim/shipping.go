@@ -68,7 +68,7 @@ func (s *shipper) round() {
 		s.downUntil = w.now + w.between(0, pick(w, time.Second, 2*shortRetention))
 	}
 	again := func() { w.after(w.between(0, pick(w, 20*ms, 600*ms)), s.round) }
-	line, number := c.Shipping.BeginRound(s.last.GetRound())
+	line, number := c.Shipping.BeginRound(s.last.GetLine(), s.last.GetRound())
 	if c.flush(); s.last.GetLine() != line {
 		if first := shipped.Follow(s.last, line, number); s.store.PutManifest(s.ctx, first) == nil {
 			s.last, s.aged, s.edits = first, nil, nil

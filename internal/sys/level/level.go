@@ -72,7 +72,8 @@ const (
 	ClockSettings Level = 6 // an operator can set the cluster's clock, and a leader can withdraw a misdating
 
 	// Backups and restores.
-	SetMakers Level = 6 // a backup set says which cluster made it
+	SetMakers   Level = 6 // a backup set says which cluster made it
+	ParentLines Level = 6 // the catalog remembers its last line of manifests until the next has one
 
 	// Deletions.
 	ClosingTables Level = 6 // a deletion waits for the table's history
@@ -176,7 +177,7 @@ var introduced = map[Level][]string{
 		"Ping.clock_us", "Ping.clock_setting", "NodeReport.clock", "NodeReportAck.clock", "Changes.clock", "Shipment.clock_setting", "ClusterStatus.clock_disputed_ms",
 
 		// Backups and restores.
-		"BackupSet.line", "BackupSet.control",
+		"BackupSet.line", "BackupSet.control", "ShippingRecord.parent",
 		// Which cluster is meant. These need no gate: the catalog has nothing of them, and release 0.5 does without.
 		"TimelinesRequest.line", "TimelineList.clusters", "Transfer.line", "Transfer.round",
 
