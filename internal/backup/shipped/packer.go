@@ -40,12 +40,12 @@ type Packer struct {
 	folder string
 	name   string // of the open file
 	data   []byte
-	spare  bool // it writes each file twice
+	spare  bool // it has links, and so writes each file twice
 }
 
 // NewPacker returns one that has written nothing.
 func (s *Store) NewPacker(line uint64, shelf uint32, round uint64) *Packer {
-	return &Packer{store: s, folder: batchFolder(line, shelf, round), spare: shelf == LinkShelf}
+	return &Packer{store: s, folder: batchFolder(line, shelf, round)}
 }
 
 // NewPackerIn returns one for sections that are no part of any history.
@@ -80,6 +80,7 @@ func (p *Packer) Flush(ctx context.Context) error {
 
 // AddLink returns where the link will be.
 func (p *Packer) AddLink(ctx context.Context, link *wire.ShippedLink) (*wire.StoredPart, error) {
+	p.spare = true
 	return p.add(ctx, link)
 }
 
