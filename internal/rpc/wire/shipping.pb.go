@@ -877,6 +877,7 @@ type ShippingRecord struct {
 	Line          uint64                 `protobuf:"fixed64,1,opt,name=line,proto3" json:"line,omitempty"`
 	Founding      uint64                 `protobuf:"varint,2,opt,name=founding,proto3" json:"founding,omitempty"` // whose line that is
 	Round         uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`       // the latest that has begun
+	Parent        uint64                 `protobuf:"fixed64,1100,opt,name=parent,proto3" json:"parent,omitempty"` // the line from which that goes on, until it is known to have a manifest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +929,13 @@ func (x *ShippingRecord) GetFounding() uint64 {
 func (x *ShippingRecord) GetRound() uint64 {
 	if x != nil {
 		return x.Round
+	}
+	return 0
+}
+
+func (x *ShippingRecord) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
 	}
 	return 0
 }
@@ -1087,11 +1095,12 @@ const file_shipping_proto_rawDesc = "" +
 	"\x05to_us\x18\x02 \x01(\x04R\x04toUs\x12\x17\n" +
 	"\alead_us\x18\x03 \x01(\x04R\x06leadUs\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x15\n" +
-	"\x05token\x18\xb0\t \x01(\x06R\x05token\"V\n" +
+	"\x05token\x18\xb0\t \x01(\x06R\x05token\"o\n" +
 	"\x0eShippingRecord\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x04R\bfounding\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05roundB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x17\n" +
+	"\x06parent\x18\xcc\b \x01(\x06R\x06parentB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_shipping_proto_rawDescOnce sync.Once

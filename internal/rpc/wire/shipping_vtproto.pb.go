@@ -330,6 +330,7 @@ func (m *ShippingRecord) CloneVT() *ShippingRecord {
 	r.Line = m.Line
 	r.Founding = m.Founding
 	r.Round = m.Round
+	r.Parent = m.Parent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -851,6 +852,9 @@ func (this *ShippingRecord) EqualVT(that *ShippingRecord) bool {
 		return false
 	}
 	if this.Round != that.Round {
+		return false
+	}
+	if this.Parent != that.Parent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1695,6 +1699,14 @@ func (m *ShippingRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Parent != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Parent))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.Round != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
 		i--
@@ -2060,6 +2072,9 @@ func (m *ShippingRecord) SizeVT() (n int) {
 	}
 	if m.Round != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
+	if m.Parent != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4043,6 +4058,16 @@ func (m *ShippingRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parent", wireType)
+			}
+			m.Parent = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Parent = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6052,6 +6077,16 @@ func (m *ShippingRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parent", wireType)
+			}
+			m.Parent = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Parent = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
