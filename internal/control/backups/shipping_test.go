@@ -37,7 +37,6 @@ type shippingAgent struct {
 
 	lockedUs atomic.Uint64 // zero for no lock
 	clocks   *agentClocks
-	marks    []*wire.ShippingState_Mark // that it tells a new line of
 }
 
 func (a *shippingAgent) Export(_ context.Context, r *wire.ExportRequest, _ ...grpc.CallOption) (*wire.BackupSegment, error) {
@@ -56,7 +55,6 @@ func (a *shippingAgent) Ship(ctx context.Context, r *wire.ShipRequest, _ ...grpc
 		s := &wire.Shipment{Last: order.Last, Generation: 1, ClosedUs: min(now, lockedUs), ClockUs: now, LockedUs: lockedUs, Marks: a.marks}
 		a.clocks.tell(s)
 		if response.Shipments = append(response.Shipments, s); r.Line == 0 {
-			s.Marks = a.marks
 			continue
 		}
 		s.Cursors = []*wire.ShippingCursor{{First: order.First, Last: order.Last, ThroughUs: now, Line: r.Line, Round: r.Round}}
