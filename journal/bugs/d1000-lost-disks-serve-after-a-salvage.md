@@ -16,7 +16,7 @@ A partition was salvaged from a replica that had missed a split. Both lost nodes
 A salvage already raises the generation by 2^20. So two descriptors show whether one lies between them (`Descriptor.Overrules`), in data of earlier releases too.
 
 - A router takes every reply from an overruled replica as *unknown*. A replica already sends its route whenever its generation isn't the request's, so an ordinary reply costs one check of an empty list.
-- Control deletes an overruled leader, which tells its followers. It asks that node for full reports until the leader is gone, since an order can be lost.
+- Control deletes an overruled leader, which tells its followers. It asks that node for full reports until the leader is gone, since an order can be lost. It does so only after [a salvage that it has recorded](d1303-a-false-map-deletes-the-true-leader.md).
 
 **Not chosen** (reasoned): refusing every answer of a lower generation. A partition whose disks have all gone back, on an operator's word, would never serve a router that had seen its later generation. And a follower can apply a split a moment before its leader.
 

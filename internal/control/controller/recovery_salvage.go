@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // approvals are the verdicts on the logs of the partitions that an operator has told control to salvage.
@@ -173,6 +174,10 @@ func (s *Losses) salvage(now time.Duration, p *partition, approved approvals) er
 		order.Voters = append(order.Voters, s.nodes.byAddress[address].identity())
 		s.partitions.invite(p, address)
 	}
+	if s.nodes.history.allows(level.RecordedSalvages) {
+		p.table.SalvagedGeneration = max(p.table.SalvagedGeneration, order.Generation)
+		s.tables.save(p.table)
+	}
 	s.directories.refresh(now, p.table)
 	op := &wire.AdminOp{Table: p.table.Table.Id, Hash: p.span.First, Generation: p.route.Desc.Generation, Kind: &wire.AdminOp_Salvage{Salvage: order}}
 	p.unsalvaged = ""
@@ -250,8 +255,9 @@ func sliceOf(p *partition) float64 {
 
 // endIfOverruled deletes a leader that lost disks have elected since a salvage. It passes that on to its followers.
 // A leader reports only changes, so its node is asked for all again, until that one is gone.
+// A high generation alone is no proof of a salvage, since an impostor can put one into the map.
 func (s *Losses) endIfOverruled(now time.Duration, n *node, t *table, led *wire.Descriptor) {
-	if p, _ := t.partitions.Get(led.First); p.route.Desc.Overrules(led) {
+	if p, _ := t.partitions.Get(led.First); p.route.Desc.Overrules(led) && led.Generation < t.SalvagedGeneration {
 		n.behind = true
 		if address := n.identity().Address; s.confirmations.heardOthers(now, t, address) {
 			s.nodes.tell(now, address, collect(p.route.Desc))

@@ -206,8 +206,14 @@ func TestALeaderThatASalvageHasOverruledIsDeleted(t *testing.T) {
 	g.amend().Generation += wire.SalvageLeap
 	w.run(2 * silence)
 	led := &wire.PartitionStatus{Route: &wire.Route{Desc: piece, Leader: piece.MemberOn(lost.id.Store).Replica, Term: 3}, Leading: true}
-	w.Report(w.clock, &wire.NodeReport{Node: lost.id, Zone: lost.zone, Led: []*wire.PartitionStatus{led}})
-	if !slices.ContainsFunc(w.commit(), func(c Command) bool { return c.Address == lost.id.Address && c.Op.GetCollect().EqualVT(g.desc) }) {
+	isTold := func() bool {
+		w.Report(w.clock, &wire.NodeReport{Node: lost.id, Zone: lost.zone, Led: []*wire.PartitionStatus{led}})
+		return slices.ContainsFunc(w.commit(), func(c Command) bool { return c.Address == lost.id.Address && c.Op.GetCollect().EqualVT(g.desc) })
+	}
+	if isTold() { // D1303
+		t.Error("it is deleted, though no operator has salvaged the table")
+	}
+	if w.tables.byName["pool"].SalvagedGeneration = g.desc.Generation; !isTold() {
 		t.Error("its node isn't told of the salvaged partition")
 	}
 	if !w.nodes.byAddress[lost.id.Address].wantsFull(w.clock + resyncEvery) {

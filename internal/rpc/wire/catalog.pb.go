@@ -611,6 +611,7 @@ type TableRecord struct {
 	OrderedVersion     uint64                 `protobuf:"varint,40,opt,name=ordered_version,json=orderedVersion,proto3" json:"ordered_version,omitempty"`                  // of the settings, as a client last changed them
 	CurrentFounding    uint64                 `protobuf:"varint,100,opt,name=current_founding,json=currentFounding,proto3" json:"current_founding,omitempty"`              // the latest founding since which no partition can know of a later record
 	ExpiryChangedAtCut uint64                 `protobuf:"varint,612,opt,name=expiry_changed_at_cut,json=expiryChangedAtCut,proto3" json:"expiry_changed_at_cut,omitempty"` // that of the last backup set during which its time to live was changed
+	SalvagedGeneration uint64                 `protobuf:"varint,613,opt,name=salvaged_generation,json=salvagedGeneration,proto3" json:"salvaged_generation,omitempty"`     // the highest that an operator's salvage has given any of its partitions
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -718,6 +719,13 @@ func (x *TableRecord) GetCurrentFounding() uint64 {
 func (x *TableRecord) GetExpiryChangedAtCut() uint64 {
 	if x != nil {
 		return x.ExpiryChangedAtCut
+	}
+	return 0
+}
+
+func (x *TableRecord) GetSalvagedGeneration() uint64 {
+	if x != nil {
+		return x.SalvagedGeneration
 	}
 	return 0
 }
@@ -1556,7 +1564,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"E\n" +
 	"\rCatalogRoster\x124\n" +
-	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xcc\x03\n" +
+	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xfe\x03\n" +
 	"\vTableRecord\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
@@ -1569,7 +1577,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\x12'\n" +
 	"\x0fordered_version\x18( \x01(\x04R\x0eorderedVersion\x12)\n" +
 	"\x10current_founding\x18d \x01(\x04R\x0fcurrentFounding\x122\n" +
-	"\x15expiry_changed_at_cut\x18\xe4\x04 \x01(\x04R\x12expiryChangedAtCut\"\x88\x02\n" +
+	"\x15expiry_changed_at_cut\x18\xe4\x04 \x01(\x04R\x12expiryChangedAtCut\x120\n" +
+	"\x13salvaged_generation\x18\xe5\x04 \x01(\x04R\x12salvagedGeneration\"\x88\x02\n" +
 	"\n" +
 	"StrayTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +

@@ -180,6 +180,7 @@ func (m *TableRecord) CloneVT() *TableRecord {
 	r.OrderedVersion = m.OrderedVersion
 	r.CurrentFounding = m.CurrentFounding
 	r.ExpiryChangedAtCut = m.ExpiryChangedAtCut
+	r.SalvagedGeneration = m.SalvagedGeneration
 	if rhs := m.ReservedSplits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -724,6 +725,9 @@ func (this *TableRecord) EqualVT(that *TableRecord) bool {
 		return false
 	}
 	if this.ExpiryChangedAtCut != that.ExpiryChangedAtCut {
+		return false
+	}
+	if this.SalvagedGeneration != that.SalvagedGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1573,6 +1577,13 @@ func (m *TableRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SalvagedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedGeneration))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ExpiryChangedAtCut != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryChangedAtCut))
@@ -2649,6 +2660,9 @@ func (m *TableRecord) SizeVT() (n int) {
 	}
 	if m.ExpiryChangedAtCut != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryChangedAtCut))
+	}
+	if m.SalvagedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SalvagedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4229,6 +4243,25 @@ func (m *TableRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryChangedAtCut |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 613:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedGeneration", wireType)
+			}
+			m.SalvagedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -57,6 +57,9 @@ const (
 
 	// Level 6, by area.
 
+	// Identity.
+	RecordedSalvages Level = 6 // the catalog knows which tables have been salvaged
+
 	// Access keys.
 	Logouts Level = 6 // a key records which of its console sessions have been ended
 
@@ -157,6 +160,7 @@ var introduced = map[Level][]string{
 		// Identity. These need no gate: nothing of them is stored, and release 0.5 does without.
 		"RequestBatch.cluster", "PeerBatch.cluster", "AdminRequest.cluster", "NodeReportAck.cluster", "MemberReport.cluster", "MemberReportAck.cluster", "Changes.cluster",
 		"ClusterStatus.in_doubt",
+		"TableRecord.salvaged_generation", // this one is stored, and has a gate
 
 		// Access keys. A caller's fingerprint needs no gate: it isn't stored, and release 0.5 does without.
 		"Origin.caller_fingerprint", "AccessKey.sessions_ended_s",
