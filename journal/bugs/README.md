@@ -496,6 +496,12 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D1019](d1019-a-small-correction-hides-writes.md) | after clocks were put back by 2 s, a restore lacked writes | fixed |
 | [D1020](d1020-a-lead-that-nobody-saw-end.md) | after fast clocks and a stop of all processes, a restore lacked 15 s of writes | fixed |
 | [H1002](h1002-two-fast-clocks-stop-recovery.md) | two clocks that were fast for 5 s stopped recovery for a day | fixed |
+| [D1201](d1201-trust-clocks-cuts-a-deleted-tables-end.md) | after `trust-clocks`, a deleted table's latest restore lacked its last writes | fixed |
+| [D1202](d1202-a-reboot-forgets-a-dispute.md) | a reboot of every machine ended a dispute, and misdated seconds were then restored | fixed |
+| [F1203](f1203-no-restore-while-half-the-nodes-are-lost.md) | with half of the nodes lost, nothing could be restored to a time | fixed |
+| [F1204](f1204-one-wrong-clock-stops-an-upgrade.md) | one slow clock stopped recovery while nodes were upgraded before control | fixed |
+| [F1205](f1205-latest-is-refused-in-a-dispute.md) | in a dispute the latest time was refused too, and refusals were 500s | fixed |
+| [H1208](h1208-two-clocks-and-no-third.md) | after a power cut, one dead node and one wrong clock stop recovery | open |
 | [H1200](h1200-a-guess-that-was-ahead.md) | a leader's guess from fast clocks stops its table's recovery until that time has come | open |
 
 **Found in 0.5: large and slow stores, and what a restore reports**

@@ -70,6 +70,18 @@ func LeadAt(t *wire.ShippedTable, second int64) int64 {
 	return leadS
 }
 
+// End returns the last second of a deleted table's history, and its lead. A restore of all that the table had needs no date,
+// so it may end there even if that second is refused.
+func End(t *wire.ShippedTable) (second, leadS int64, ok bool) {
+	if t.GetEnding() != wire.ShippedTable_DELETED || len(t.Windows) == 0 {
+		return 0, 0, false
+	}
+	stored := t.Windows[len(t.Windows)-1]
+	w := windowOf(stored)
+	leadS = wire.LeadAt(stored.Leads, 1e6*uint64(w.To))
+	return w.To - leadS, leadS, w.From <= w.To
+}
+
 // ErrNotRestorable says that a time is in none of a table's windows.
 var ErrNotRestorable = errors.New("the table can't be restored to that time")
 
@@ -99,7 +111,17 @@ func (s *Store) Plan(ctx context.Context, t *wire.ShippedTable, second int64) (*
 // Start returns the base for a restore to a second, and the links that have the changes since. It reads one link for each later base.
 func (s *Store) Start(ctx context.Context, t *wire.ShippedTable, second int64) (base *wire.Backup, _ *wire.ShippedStretch, _ error) {
 	w, leadS := holding(t, second)
-	second += leadS
+	return s.start(ctx, w, second+leadS)
+}
+
+// StartForEnd is Start for a table that has an [End].
+func (s *Store) StartForEnd(ctx context.Context, t *wire.ShippedTable) (base *wire.Backup, _ *wire.ShippedStretch, _ error) {
+	w := t.Windows[len(t.Windows)-1]
+	return s.start(ctx, w, windowOf(w).To)
+}
+
+// start takes a second of timestamps.
+func (s *Store) start(ctx context.Context, w *wire.RecoveryWindow, second int64) (base *wire.Backup, _ *wire.ShippedStretch, _ error) {
 	last := w.GetLast() // the earliest link that is known to complete that second
 	for at, left := w.GetLastBase(), w.GetBases(); left > 0; left-- {
 		link, err := s.Link(ctx, at)

@@ -114,7 +114,7 @@ func showSummary(p *page, s inspect.Cluster) {
 		p.line("Tables can't be created just now: too few nodes are up and have room.")
 	}
 	if s.ClockDisputedMs != 0 {
-		p.line("Clock:       writes are dated %+.1f s from most nodes' clocks; correct those, or if they are right, run \"heatsink trust-clocks\"", float64(s.ClockDisputedMs)/1000)
+		p.line("Clock:       writes have been dated %+.1f s from most nodes' clocks; correct those, or if they are right, run \"heatsink trust-clocks\"", float64(s.ClockDisputedMs)/1000)
 	}
 	if s.ExpiryLateSeconds > 0 {
 		p.line("Expiry:      %d s late, since the clocks may be ahead; if they are right, run \"heatsink trust-clocks\"", s.ExpiryLateSeconds)

@@ -152,7 +152,7 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	if err != nil {
 		return nil, err
 	}
-	base, stretch, err := shipped.In(ps.m.store.Archive).Start(ctx, found.table, found.second)
+	base, stretch, leadS, err := found.start(ctx, shipped.In(ps.m.store.Archive), wanted.Latest)
 	if errors.Is(err, archive.ErrDamaged) { // as every file seems to be, in a folder that isn't mounted
 		err = cmp.Or(ps.m.checkMounted(ctx), err)
 	}
@@ -172,7 +172,7 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	backup.Table, backup.CreatedMs, backup.HasRequestIds = table, found.second*1000, true
 	backup.Point = &wire.RestorePoint{
 		Table: table.Name, TableId: table.Id, Line: found.past.manifest.Line, AtS: found.second, LastLink: stretch.Last, AfterLink: stretch.After,
-		LeadS: shipped.LeadAt(found.table, found.second),
+		LeadS: leadS, Latest: wanted.Latest, // a router asks again with this point, and the second alone may be in doubt
 	}
 	return backup, nil
 }
@@ -189,6 +189,16 @@ type candidate struct {
 	past   *past
 	table  *wire.ShippedTable
 	second int64
+}
+
+func (c candidate) start(ctx context.Context, store *shipped.Store, latest bool) (base *wire.Backup, stretch *wire.ShippedStretch, leadS int64, err error) {
+	_, leadS, ended := shipped.End(c.table)
+	if latest && ended {
+		base, stretch, err = store.StartForEnd(ctx, c.table)
+		return base, stretch, leadS, err
+	}
+	base, stretch, err = store.Start(ctx, c.table, c.second)
+	return base, stretch, shipped.LeadAt(c.table, c.second), err
 }
 
 // choose settles the cluster first, and only then looks at the time: that one cluster alone has the second is no sign that it is meant.
@@ -260,13 +270,19 @@ func dateOfSecond(second int64) string { return time.Unix(second, 0).UTC().Forma
 func (q pointQuery) in(p *past) (found candidate, _ error) {
 	var windows []*wire.Timeline_Window
 	for _, t := range p.byName[q.wanted.Table] {
-		for _, w := range q.windowsOf(t) {
+		if !q.mayMean(t) {
+			continue
+		}
+		for _, w := range windowsOf(t) {
 			windows = append(windows, w)
 			if q.wanted.Latest {
 				found = candidate{p, t, w.LastS}
 			} else if w.FirstS <= q.wanted.AtS && q.wanted.AtS <= w.LastS {
 				found = candidate{p, t, q.wanted.AtS}
 			}
+		}
+		if second, _, ended := shipped.End(t); ended && q.wanted.Latest {
+			found = candidate{p, t, second}
 		}
 	}
 	if found.table == nil {
@@ -275,13 +291,13 @@ func (q pointQuery) in(p *past) (found candidate, _ error) {
 	return found, nil
 }
 
-// windowsOf follows DynamoDB for a caller that names no cluster: the latest time is the present table's, and that must have recovery on.
-func (q pointQuery) windowsOf(t *wire.ShippedTable) []*wire.Timeline_Window {
+// mayMean follows DynamoDB for a caller that names no cluster: the latest time is the present table's, and that must have recovery on.
+func (q pointQuery) mayMean(t *wire.ShippedTable) bool {
 	if isPresent := t.Table.Id == q.present.GetId(); q.wanted.Line == 0 && q.present != nil && q.present.Status != wire.Table_DELETING &&
 		(isPresent && q.present.GetRecoveryDays() == 0 || !isPresent && q.wanted.Latest) {
-		return nil
+		return false
 	}
-	return windowsOf(t)
+	return q.wanted.TableId == 0 || q.wanted.TableId == t.Table.Id
 }
 
 func (q pointQuery) whyNot(p *past, windows []*wire.Timeline_Window) error {

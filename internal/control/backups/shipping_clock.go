@@ -35,16 +35,17 @@ func (s *Shipper) present() int64 {
 // While the cluster's clock is disputed, a time may stand for either of two moments.
 func (s *Shipper) awaitClock(ctx context.Context) (check func(second int64) error) {
 	clock := s.clock()
-	for left := clockPatience; !clock.Known && left > 0 && wait.For(ctx, firstPause); left -= firstPause {
+	for left := clockPatience; !clock.Known && clock.DoubtedUs == 0 && left > 0 && wait.For(ctx, firstPause); left -= firstPause {
 		clock = s.clock()
 	}
 	return func(second int64) error {
 		doubted := time.UnixMicro(int64(clock.Record.DateOf(clock.DoubtedUs))).UTC()
 		switch {
+		case clock.DoubtedUs != 0 && second <= doubted.Unix():
 		case !clock.Known:
 			return status.Error(codes.Unavailable, "control has yet to hear from most nodes how their writes are dated")
-		case clock.Disputed != 0 && second > doubted.Unix():
-			return status.Errorf(codes.Unavailable, `most nodes' clocks are %v from the one that dates writes, so a time after %s is ambiguous. `+
+		case clock.Disputed != 0:
+			return status.Errorf(codes.Unavailable, wire.ClockDisputed+`%v from the one that dates writes, so a time after %s is ambiguous. `+
 				`Correct them, or if they are right, run "heatsink trust-clocks"`, clock.Disputed.Abs().Round(time.Second), doubted.Format(time.RFC3339))
 		}
 		return nil

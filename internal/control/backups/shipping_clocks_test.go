@@ -358,3 +358,49 @@ func TestWhatRelease05HasRefusedStaysRefused(t *testing.T) {
 		})
 	})
 }
+
+// D1201 and F1205.
+func TestADeletedTablesLatestRestoreHasAllItsWritesThoughTheirSecondsAreRefused(t *testing.T) {
+	tellClockStory(t, "2s", func(s *clockStory) {
+		s.elect(func() {
+			s.pass(5 * minute)
+			s.setWalls(2 * time.Second)
+			last := s.pass(20 * time.Second)
+			latest := func() *wire.RestorePoint { // twice, as for a router
+				point := &wire.RestorePoint{Table: "players", Latest: true}
+				for range 2 {
+					backup, err := s.m.Pasts.FindRestorePoint(s.Context(), point)
+					s.check(err)
+					point = backup.Point
+				}
+				return point
+			}
+			latest()
+			s.delete(s.Shipper)
+			s.idle(60)
+			s.trust()
+			s.idle(90)
+			s.want(false, last)
+			if fold, err := foldOf(s.Context(), s.m.store, latest()); err != nil || uint64(fold.AtS)*1e6 < s.stamps[last-s.first] {
+				s.Errorf("the last write is of second %d, and the restore ends at %d: %v", last, fold.GetAtS(), err)
+			}
+		})
+	})
+}
+
+// F1203.
+func TestEarlierSecondsCanBeRestoredWhileHalfOfTheNodesAreUnheard(t *testing.T) {
+	tellClockStory(t, "3 of 6", func(s *clockStory) {
+		s.elect(func() {
+			before := s.pass(5*minute) - 2
+			s.clocks(func(w *clocks.World) {
+				for _, m := range w.Nodes[3:] {
+					m.Stop()
+				}
+			})
+			after := s.pass(3*minute) - 90
+			s.want(true, before)
+			s.want(false, after)
+		})
+	})
+}

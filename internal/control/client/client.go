@@ -160,6 +160,8 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 				next, reason = a.from, status.Convert(a.err).Message()
 				if strings.HasPrefix(reason, wire.StoreTrouble) && time.Since(began) > storePatience {
 					return a.err
+				} else if strings.HasPrefix(reason, wire.ClockDisputed) && refusals == 0 && !slices.Contains(trying, true) { // so no other try has had an effect
+					return status.Error(codes.Aborted, reason)
 				}
 			} else if named >= 0 && !refused[named] {
 				next = named

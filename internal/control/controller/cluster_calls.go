@@ -16,7 +16,7 @@ import (
 // maxWaiting bounds what ClusterStatus quotes.
 const maxWaiting = 20
 
-// NodesInService counts the nodes, up or down, but for those that are dead and have been replaced.
+// NodesInService counts the nodes, up or down, but for those that have been declared lost, or are dead and have been replaced.
 func (s *Controller) NodesInService() int { return len(s.nodes.byAddress) - s.nodes.replaced }
 
 // NodeAddresses returns a digest of all nodes' addresses, and the addresses too unless that digest is the known one.

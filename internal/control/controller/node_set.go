@@ -146,7 +146,7 @@ func (ns *nodeSet) review(now time.Duration) {
 	}
 	ns.replaced = 0
 	for address, n := range ns.byAddress {
-		if ns.assess(now, n); n.condition == placement.Dead && ns.placement.Usage(address).Replicas == 0 {
+		if ns.assess(now, n); ns.isLost(n) || n.condition == placement.Dead && ns.placement.Usage(address).Replicas == 0 {
 			ns.replaced++
 		}
 	}

@@ -304,3 +304,14 @@ func TestAnUpdateThatAnotherHasOvertakenIsRejected(t *testing.T) {
 		t.Errorf("the table is %v", table)
 	}
 }
+
+// F1203.
+func TestANodeThatIsDeclaredLostIsNotInService(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 100)
+	w.hosts[0].down, w.hosts[1].down = true, true
+	w.run(time.Minute)
+	if w.declareLost(w.hosts[:2]...); w.NodesInService() != 1 {
+		t.Errorf("%d are in service", w.NodesInService())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/clusterclock"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
@@ -273,5 +274,59 @@ func TestTheClockOutlastsAnUpgradeInEitherOrder(t *testing.T) {
 	}
 	if us, _ := own.Read(minute); us != someDay.Add(minute).UnixMicro() {
 		t.Errorf("beside old nodes, it is off by %d µs", us-someDay.Add(minute).UnixMicro())
+	}
+}
+
+// D1202.
+func TestADisputeOutlastsAnyRebootUntilTheClockIsSet(t *testing.T) {
+	eachSeed(t, 20, func(t trial) {
+		t.SetWalls(15 * second * time.Duration(1-2*t.rand.IntN(2)))
+		t.Run(minute)
+		t.SetWalls(0)
+		t.Run(4 * second)
+		doubtedUs := t.Read().DoubtedUs
+		for range 2 {
+			t.PowerCut(minute)
+			t.Run(20 * second)
+			if t.wantAll(0, near, true); t.Read().DoubtedUs > doubtedUs {
+				t.Errorf("seed %d: it doubted from %d, and now reads %+v", t.seed, doubtedUs, t.Read())
+			}
+		}
+		if err := t.Trust(); err != nil || t.Read().Record.Latest().DoubtedUs > doubtedUs {
+			t.Errorf("seed %d: it doubted from %d, and is set as %v: %v", t.seed, doubtedUs, t.Read().Record, err)
+		}
+		t.Run(6 * second)
+		t.wantAll(0, near, false)
+	})
+}
+
+// F1204.
+func TestANodeWithAWrongClockTakesASteadyMedianFromAnOldControlProcess(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-second, hour} {
+		var own clusterclock.Own
+		for i, late := range []time.Duration{3 * second, 5 * second, 0, 0, 0} {
+			now := clock.Instant{Wall: someDay.Add(time.Duration(i)*second + wrongBy), Mono: time.Duration(i) * second}
+			own.HearOld(now, now, someDay.Add(now.Mono-late).UnixMilli())
+		}
+		if us, _ := own.Read(minute); us != someDay.Add(minute).UnixMicro() {
+			t.Errorf("with a clock that is off by %v, it reads %d", wrongBy, us)
+		}
+	}
+}
+
+func TestTheClockStartsThoughOneNodeOfThreeIsDeadAndOneHasAWrongClock(t *testing.T) {
+	if knownbug.Fails(t, "H1208", `it has no clock`) {
+		return
+	}
+	w := New(1, someDay, 3)
+	w.Run(minute)
+	w.Nodes[1].WallError = second
+	w.PowerCut(minute)
+	w.Nodes[2].Stop()
+	w.Run(minute)
+	if off, known := w.Nodes[0].Error(); !known {
+		t.Error("it has no clock")
+	} else if off.Abs() > near {
+		t.Errorf("it is off by %v", off)
 	}
 }

@@ -97,6 +97,8 @@ func (r recoveryCalls) startRestore(ctx context.Context, scope dynamo.Scope, in 
 		restore.Point = past.Point
 	case codes.NotFound, codes.OutOfRange, codes.Unimplemented, codes.InvalidArgument:
 		restore.Rejection = rejectionOf(err)
+	case codes.Unavailable: // nothing has been asked for yet, so the outcome is known
+		return nil, status.Error(codes.Aborted, status.Convert(err).Message())
 	default:
 		return nil, aboutRestorePoint.explain(err)
 	}

@@ -4,7 +4,7 @@
 //  2. Control has none. Its [Keeper] tells each node between which bounds the median of all theirs lies, and a node that is outside them moves in.
 //  3. Only if most nodes have been heard, and none has the clock, does it start from the wall clocks: at founding, or after every machine has rebooted.
 //     It starts no earlier than it stopped.
-//  4. While most wall clocks are close to its date, it follows them slowly. If they aren't, nobody can tell who is right, and it is disputed.
+//  4. While most wall clocks are close to its date, it follows them slowly. If they aren't, nobody can tell who is right, and it is disputed. No reboot ends that.
 //  5. An operator can then set it. It still only goes forward: a timestamp is an order, and its date is that less a lead of whole seconds.
 //
 // See journal/one-clock-for-writes.md.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -113,8 +114,11 @@ func (k *Keeper) hasSlept(nowUs int64, v *wire.ClockVote, last vote) bool {
 }
 
 func isNewer(a, b *wire.ClockRecord) bool {
-	return cmp.Or(cmp.Compare(a.Number(), b.Number()), cmp.Compare(a.GetStartedUs(), b.GetStartedUs()), cmp.Compare(a.GetAgreedUs(), b.GetAgreedUs())) > 0
+	return cmp.Or(cmp.Compare(a.Number(), b.Number()), cmp.Compare(a.GetStartedUs(), b.GetStartedUs()), cmp.Compare(a.GetAgreedUs(), b.GetAgreedUs()),
+		cmp.Compare(abs(a.GetDisputedUs()), abs(b.GetDisputedUs()))) > 0
 }
+
+func abs(us int64) int64 { return max(us, -us) }
 
 // A Reading is what control knows of the clock.
 type Reading struct {
@@ -129,6 +133,7 @@ type Reading struct {
 	// Disputed is how far its date is ahead of most wall clocks, if that is too far to follow.
 	Disputed time.Duration
 	// DoubtedUs is then the earliest timestamp whose date would be wrong if they are right.
+	// If just half of the nodes have been heard, it is the earliest for which nobody can vouch. With fewer it is zero.
 	DoubtedUs uint64
 }
 
@@ -140,8 +145,12 @@ func (k *Keeper) Read(now time.Duration) Reading {
 	if c.running {
 		r.EarliestUs, r.LatestUs = uint64(nowUs+c.clock.least), uint64(nowUs+c.clock.most)
 	}
-	if c.apart() {
-		r.Disputed, r.DoubtedUs = time.Duration(c.skewUs)*time.Microsecond, k.doubted(c.skewUs)
+	switch skewUs := k.record.GetDisputedUs(); {
+	case !c.known && 2*len(k.votes) < k.voters(): // they may all have missed a setting
+	case skewUs != 0:
+		r.Disputed, r.DoubtedUs = time.Duration(skewUs)*time.Microsecond, k.doubted(skewUs)
+	case !c.known:
+		r.DoubtedUs = k.record.GetAgreedUs()
 	}
 	return r
 }
@@ -152,14 +161,14 @@ func (k *Keeper) doubted(skewUs int64) uint64 {
 	shown := func(us uint64) uint64 { // a vote that bore it out may have been old by then
 		return k.record.TimestampOf(uint64(max(int64(k.record.DateOf(us))-max(skewUs, 0)-voteLife, 0)))
 	}
-	agreedUs, startedUs := k.record.GetAgreedUs(), k.record.GetStartedUs()
+	agreedUs, startedUs, earlierUs := k.record.GetAgreedUs(), k.record.GetStartedUs(), cmp.Or(k.record.GetDoubtedUs(), math.MaxUint64)
 	if startedUs > k.record.Latest().GetFromUs() && shown(agreedUs) < startedUs+uint64(settlesWithin) {
-		return shown(min(agreedUs, startedUs))
+		agreedUs = min(agreedUs, startedUs)
 	}
-	return shown(agreedUs)
+	return min(shown(agreedUs), earlierUs)
 }
 
-func (c count) apart() bool { return max(c.skewUs, -c.skewUs) > tolerance }
+func (c count) apart() bool { return abs(c.skewUs) > tolerance }
 
 // ErrWallsDiffer is why the clock can't be set.
 var ErrWallsDiffer = errors.New("most nodes' clocks must agree with each other, and to a minute with that date")
@@ -223,7 +232,12 @@ func (k *Keeper) recount(nowUs int64) count {
 	if c.running = true; c.held {
 		// Both of a skew's readings are the node's, so no delay is in it.
 		skews := middle(holders, k.voters(), func(v vote) span { skew := v.Us - k.record.LeadUs() - v.WallUs; return span{skew, skew} })
-		if c.skewUs = beyond(0, skews.least, skews.most); !c.apart() && (len(holders) == k.voters() || max(skews.most, -skews.least) <= tolerance) {
+		switch c.skewUs = beyond(0, skews.least, skews.most); {
+		case c.apart():
+			k.record = cmp.Or(k.record.CloneVT(), new(wire.ClockRecord))
+			k.record.DisputedUs = c.skewUs
+		case k.record.GetDoubtedUs() != 0: // it has taken its date from them, so their agreement shows nothing
+		case len(holders) == k.voters() || max(skews.most, -skews.least) <= tolerance:
 			k.record = &wire.ClockRecord{Settings: k.record.GetSettings(), AgreedUs: max(k.record.GetAgreedUs(), uint64(nowUs+c.clock.least)), StartedUs: k.record.GetStartedUs()}
 		}
 	}
@@ -246,7 +260,11 @@ func (k *Keeper) begin(nowUs int64, timely []vote) {
 	}
 	if us := nowUs + start.least; us > 0 && us < latestStart {
 		k.start, k.startedUs = start, nowUs
-		k.record = &wire.ClockRecord{Settings: k.record.GetSettings(), AgreedUs: cmp.Or(k.record.GetAgreedUs(), uint64(us)), StartedUs: uint64(us)}
+		record := &wire.ClockRecord{Settings: k.record.GetSettings(), AgreedUs: cmp.Or(k.record.GetAgreedUs(), uint64(us)), StartedUs: uint64(us)}
+		if skewUs := k.record.GetDisputedUs(); skewUs != 0 {
+			record.DisputedUs, record.DoubtedUs = skewUs, k.doubted(skewUs)
+		}
+		k.record = record
 	}
 }
 

@@ -25,6 +25,8 @@ type Own struct {
 	keeper         uint64
 	echoUs, readUs int64 // of the last answer
 	strayedUs      int64 // when it was first found far from the others, or zero
+
+	oldOffsetUs, oldSinceUs int64 // of release 0.5's median from the monotonic clock, and since when that has held
 }
 
 // A state never changes.
@@ -98,18 +100,30 @@ func creep(wantedUs, rate, sinceUs int64) int64 {
 }
 
 // HearOld takes the answer of a control process of release 0.5: the median of the wall clocks, in milliseconds, or zero.
-// That may be late by any time, so it can only bear this machine's out.
+// One answer may be late by any time, so it can only bear this machine's out. If that is wrong, it takes a median that has kept pace for a while.
 func (o *Own) HearOld(asked, now clock.Instant, clusterMs int64) {
-	us, delayUs := now.Wall.UnixMicro(), (now.Mono - asked.Mono).Microseconds()
-	if !o.load().running && delayUs <= oldDelay && beyond(us, clusterMs*ms-nearness, clusterMs*ms+oldDelay+delayUs) == 0 {
-		o.state.Store(&state{&wire.ClockRecord{AgreedUs: uint64(us), StartedUs: uint64(us)}, us - now.Mono.Microseconds(), true})
+	us, nowUs, delayUs := now.Wall.UnixMicro(), now.Mono.Microseconds(), (now.Mono - asked.Mono).Microseconds()
+	if o.load().running || clusterMs == 0 || delayUs > oldDelay {
+		return
 	}
+	if beyond(us, clusterMs*ms-nearness, clusterMs*ms+oldDelay+delayUs) != 0 {
+		offsetUs := clusterMs*ms - nowUs
+		if abs(offsetUs-o.oldOffsetUs) > nearness {
+			o.oldOffsetUs, o.oldSinceUs = offsetUs, nowUs
+		}
+		if nowUs-o.oldSinceUs < strayFor {
+			return
+		}
+		us = max(offsetUs, o.oldOffsetUs) + nowUs
+	}
+	o.state.Store(&state{&wire.ClockRecord{AgreedUs: uint64(us), StartedUs: uint64(us)}, us - nowUs, true})
 }
 
 // Unsaved reports whether the clock is due to be saved.
 func (o *Own) Unsaved(mono time.Duration) bool {
 	us, record := o.Read(mono)
-	return us != 0 && (us-o.lastSave.GetUs() >= saveEvery || record.Number() != o.lastSave.GetRecord().Number())
+	saved := o.lastSave.GetRecord()
+	return us != 0 && (us-o.lastSave.GetUs() >= saveEvery || record.Number() != saved.Number() || (record.GetDisputedUs() == 0) != (saved.GetDisputedUs() == 0))
 }
 
 // Save returns the clock for a later process, or nil if there is none. The boot must be read at that instant.

@@ -25,5 +25,8 @@ const StillListing = "control is still listing its backups"
 // StoreTrouble begins control's refusal of a call for which the store of backups has failed it.
 const StoreTrouble = "the store of backups: "
 
+// ClockDisputed begins control's refusal of a time that may stand for either of two moments. That try has changed nothing.
+const ClockDisputed = "most nodes' clocks have been "
+
 // Uncounted stands for the items of a segment that has been narrowed to some of its hashes.
 const Uncounted = -1

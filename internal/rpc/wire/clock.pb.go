@@ -95,9 +95,11 @@ func (x *ClockSetting) GetDoubtedUs() uint64 {
 // A ClockRecord is what every node keeps of the clock's past.
 type ClockRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      []*ClockSetting        `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`                     // the latest few, in order
-	AgreedUs      uint64                 `protobuf:"varint,2,opt,name=agreed_us,json=agreedUs,proto3" json:"agreed_us,omitempty"`    // the latest timestamp at which most wall clocks showed its date
-	StartedUs     uint64                 `protobuf:"varint,3,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"` // the latest at which it took its date from them
+	Settings      []*ClockSetting        `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`                        // the latest few, in order
+	AgreedUs      uint64                 `protobuf:"varint,2,opt,name=agreed_us,json=agreedUs,proto3" json:"agreed_us,omitempty"`       // the latest timestamp at which most wall clocks showed its date
+	StartedUs     uint64                 `protobuf:"varint,3,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`    // the latest at which it took its date from them
+	DisputedUs    int64                  `protobuf:"varint,4,opt,name=disputed_us,json=disputedUs,proto3" json:"disputed_us,omitempty"` // its skew, if that has been too great to follow since agreed_us
+	DoubtedUs     uint64                 `protobuf:"varint,5,opt,name=doubted_us,json=doubtedUs,proto3" json:"doubted_us,omitempty"`    // if it started anew in a dispute, which then lasts until it is set: the earliest timestamp in doubt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,20 @@ func (x *ClockRecord) GetAgreedUs() uint64 {
 func (x *ClockRecord) GetStartedUs() uint64 {
 	if x != nil {
 		return x.StartedUs
+	}
+	return 0
+}
+
+func (x *ClockRecord) GetDisputedUs() int64 {
+	if x != nil {
+		return x.DisputedUs
+	}
+	return 0
+}
+
+func (x *ClockRecord) GetDoubtedUs() uint64 {
+	if x != nil {
+		return x.DoubtedUs
 	}
 	return 0
 }
@@ -419,12 +435,16 @@ const file_clock_proto_rawDesc = "" +
 	"\afrom_us\x18\x02 \x01(\x04R\x06fromUs\x12\x15\n" +
 	"\x06lead_s\x18\x03 \x01(\x03R\x05leadS\x12\x1d\n" +
 	"\n" +
-	"doubted_us\x18\x04 \x01(\x04R\tdoubtedUs\"\x80\x01\n" +
+	"doubted_us\x18\x04 \x01(\x04R\tdoubtedUs\"\xc0\x01\n" +
 	"\vClockRecord\x125\n" +
 	"\bsettings\x18\x01 \x03(\v2\x19.heatsink.v1.ClockSettingR\bsettings\x12\x1b\n" +
 	"\tagreed_us\x18\x02 \x01(\x04R\bagreedUs\x12\x1d\n" +
 	"\n" +
-	"started_us\x18\x03 \x01(\x04R\tstartedUs\"\xcd\x01\n" +
+	"started_us\x18\x03 \x01(\x04R\tstartedUs\x12\x1f\n" +
+	"\vdisputed_us\x18\x04 \x01(\x03R\n" +
+	"disputedUs\x12\x1d\n" +
+	"\n" +
+	"doubted_us\x18\x05 \x01(\x04R\tdoubtedUs\"\xcd\x01\n" +
 	"\tClockVote\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.heatsink.v1.ClockRecordR\x06record\x12\x0e\n" +
 	"\x02us\x18\x02 \x01(\x03R\x02us\x12\x19\n" +

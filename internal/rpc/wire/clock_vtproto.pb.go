@@ -47,6 +47,8 @@ func (m *ClockRecord) CloneVT() *ClockRecord {
 	r := new(ClockRecord)
 	r.AgreedUs = m.AgreedUs
 	r.StartedUs = m.StartedUs
+	r.DisputedUs = m.DisputedUs
+	r.DoubtedUs = m.DoubtedUs
 	if rhs := m.Settings; rhs != nil {
 		tmpContainer := make([]*ClockSetting, len(rhs))
 		for k, v := range rhs {
@@ -186,6 +188,12 @@ func (this *ClockRecord) EqualVT(that *ClockRecord) bool {
 		return false
 	}
 	if this.StartedUs != that.StartedUs {
+		return false
+	}
+	if this.DisputedUs != that.DisputedUs {
+		return false
+	}
+	if this.DoubtedUs != that.DoubtedUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -382,6 +390,16 @@ func (m *ClockRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedUs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.DisputedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisputedUs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.StartedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedUs))
@@ -655,6 +673,12 @@ func (m *ClockRecord) SizeVT() (n int) {
 	}
 	if m.StartedUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedUs))
+	}
+	if m.DisputedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DisputedUs))
+	}
+	if m.DoubtedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -972,6 +996,44 @@ func (m *ClockRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisputedUs", wireType)
+			}
+			m.DisputedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisputedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedUs", wireType)
+			}
+			m.DoubtedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtedUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
