@@ -502,6 +502,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F1204](f1204-one-wrong-clock-stops-an-upgrade.md) | one slow clock stopped recovery while nodes were upgraded before control | fixed |
 | [F1205](f1205-latest-is-refused-in-a-dispute.md) | in a dispute the latest time was refused too, and refusals were 500s | fixed |
 | [H1208](h1208-two-clocks-and-no-third.md) | after a power cut, one dead node and one wrong clock stop recovery | open |
+| [F1206](f1206-a-gap-before-the-upgrade-is-finished.md) | before `upgrade --finish`, a power cut under load left a gap though all clocks were right | fixed |
+| [D1207](d1207-stream-dates-fall-after-a-setting.md) | stream records' dates fell just after `trust-clocks` | fixed |
 | [H1200](h1200-a-guess-that-was-ahead.md) | a leader's guess from fast clocks stops its table's recovery until that time has come | open |
 
 **Found in 0.5: large and slow stores, and what a restore reports**

@@ -18,7 +18,7 @@ type TrustClocks struct {
 func (*TrustClocks) Help() string {
 	return "After every machine has rebooted or slept, a long outage looks just like clocks that are ahead, so items expire late by as much. " +
 		"This says that the date is right. Items whose time is before it are then deleted for good. " +
-		"If status says that writes are dated by another time, they go by the nodes' clocks from then on, and no time since the two parted can be restored."
+		"If status says that writes have been dated by another time, they go by the nodes' clocks from then on, and no time since the two parted can be restored."
 }
 
 // Run runs the command.

@@ -32,6 +32,9 @@ func BeginHistoryPage(st *wire.PartitionState, hash uint64, asked *wire.HistoryR
 	return p, asked.MaxRecords == 0 || st.History == nil || !latest.After(p.after())
 }
 
+// NoteSetting takes the number of the latest setting of the cluster's clock, without which a router can't date the rows.
+func (p *HistoryPage) NoteSetting(number uint64) { p.result.ClockSetting = number }
+
 func (p *HistoryPage) after() history.Position {
 	return history.Position{TimestampUs: p.asked.AfterUs, Home: p.asked.AfterHome}
 }

@@ -72,6 +72,10 @@ type dater struct {
 	// While it has guessed, and has logged that:
 	token           uint64
 	leastUs, mostUs int64 // the guesses' offsets from the monotonic clock
+
+	// Below level 6 it can't log that its guesses were right, so it leaves their note out of its own shipments instead.
+	soleIn              *wire.Descriptor // that the partition had, if that note was the only one. Any other that it logs clears this
+	vouches, hasGuessed bool
 }
 
 // date dates the commands that need it (partition.NeedsDate). They must be proposed next, unless it returns false.
@@ -112,6 +116,7 @@ func (d *dater) date(commands ...*wire.Command) bool {
 }
 
 func (d *dater) log(m *wire.Misdating) bool {
+	d.soleIn, d.vouches = nil, false
 	return d.l.g.replica.AsLeader().Propose(d.l.s.now, &wire.Command{Kind: &wire.Command_Misdating{Misdating: m}})
 }
 
@@ -142,7 +147,10 @@ func (d *dater) noteGuess(st *wire.PartitionState, us uint64) bool {
 		}
 		if !d.log(m) {
 			return false
+		} else if !d.hasGuessed && d.leadUs == 0 && len(st.History.GetShipping().GetMisdatings()) == 0 {
+			d.soleIn = st.Desc.CloneVT()
 		}
+		d.hasGuessed = true
 		d.token, d.leastUs, d.mostUs = token, offsetUs, offsetUs
 		d.l.s.untimed = append(d.l.s.untimed, d)
 	}
@@ -159,10 +167,19 @@ func (d *dater) settle() bool {
 	if !clock.timed {
 		return false
 	}
-	if offsetUs := d.offsetOf(clock.us); offsetUs-nearUs <= d.leastUs && d.mostUs <= offsetUs+nearUs && d.l.s.host.Level().Allows(level.ClockSettings) {
-		d.log(&wire.Misdating{Token: d.token})
-		d.l.s.runQueue.add(d.l.g)
+	if offsetUs := d.offsetOf(clock.us); offsetUs-nearUs <= d.leastUs && d.mostUs <= offsetUs+nearUs {
+		if d.l.s.host.Level().Allows(level.ClockSettings) {
+			d.log(&wire.Misdating{Token: d.token})
+			d.l.s.runQueue.add(d.l.g)
+		} else {
+			d.vouches = true
+		}
 	}
 	d.token = 0
 	return true
+}
+
+// vouchesForAll reports whether the partition's only note is of this leader's own guesses, which were right.
+func (d *dater) vouchesForAll(st *wire.PartitionState) bool {
+	return d.vouches && d.soleIn.EqualVT(st.Desc) && len(st.History.GetShipping().GetMisdatings()) == 1
 }

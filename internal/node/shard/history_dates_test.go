@@ -2,12 +2,14 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // loseClock is a reboot of every machine, as far as the cluster's clock goes.
@@ -24,8 +26,10 @@ type shippedStage struct {
 	cursors []*wire.ShippingCursor
 }
 
-func newShippedStage(t *testing.T) *shippedStage {
-	st := &shippedStage{stage: newStage(t, "a", "b", "c"), t: t}
+func newShippedStage(t *testing.T) *shippedStage { return newShippedStageAt(t, nil) }
+
+func newShippedStageAt(t *testing.T, gate *level.Gate) *shippedStage {
+	st := &shippedStage{stage: newStageAt(t, gate, "a", "b", "c"), t: t}
 	settings := st.holder(st.leader(0), 0).replica.State().Settings.CloneVT()
 	settings.Version, settings.History = settings.Version+1, &wire.HistorySettings{Era: 1, Shipped: true}
 	st.admin(0, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
@@ -148,6 +152,31 @@ func TestALeaderWhoseGuessesWereRightGivesNoSecondUp(t *testing.T) {
 	st.hearClock()
 	if logged := st.holder("b", 0).replica.State().History.Shipping.Misdatings; len(logged) > 0 {
 		t.Errorf("a follower has %v", logged)
+	}
+}
+
+// F1206.
+func TestBeforeAnUpgradeIsFinishedOnlyGuessesThatWereWrongCostSeconds(t *testing.T) {
+	for _, errors := range [][]time.Duration{{0}, {time.Second}, {-time.Second, 0}, {0, -time.Second}} {
+		st := newShippedStageAt(t, level.NewGate(level.ClockSettings-1))
+		for _, wrongBy := range errors {
+			st.loseClock()
+			st.setWalls(wrongBy, wrongBy)
+			st.write(1)
+			st.hearClock()
+		}
+		if m := st.ship(2).Misdatings; len(m) > 0 != slices.ContainsFunc(errors, func(d time.Duration) bool { return d != 0 }) {
+			t.Errorf("after guesses that were off by %v, it tells of %v", errors, m)
+		}
+	}
+}
+
+// D1207.
+func TestAReadOfTheHistoryTellsTheClocksSetting(t *testing.T) {
+	st := newShippedStage(t)
+	st.actors["a"].cluster = map[string]groupClock{"a": {setting: 2, timed: true}}
+	if result, _ := st.filed(0); result.ClockSetting != 2 {
+		t.Errorf("it answers %v", result)
 	}
 }
 

@@ -70,6 +70,7 @@ func answerHistory(s *server, g *group, c *call, page *partition.HistoryPage) {
 	if g.lead != nil {
 		clockMs = g.replica.AsLeader().Clock(s.now)
 	}
+	page.NoteSetting(clockOf(s.host, g.applied()).setting)
 	s.answer(c, result{g.name.Partition, partition.Outcome{Body: page.End(st, clockMs)}})
 }
 

@@ -50,7 +50,9 @@ func (s *Shard) Ship(now time.Duration, order *wire.ShipOrder, done func(*partit
 			lockedUs = min(lockedUs, lock.TimestampUs)
 		}
 		cargo := partition.NewCargo(g.replica.State(), order, lockedUs)
-		cargo.ClockSetting = clock.setting
+		if cargo.ClockSetting = clock.setting; g.lead.dater.vouchesForAll(g.replica.State()) {
+			cargo.Misdatings = nil
+		}
 		if !cargo.HasRows() {
 			done(cargo, nil)
 			return

@@ -144,6 +144,9 @@ func runPoll(b Backend, t Table, poll *stream.Poll, deadline time.Time, caller p
 		}
 	}
 	page, err := poll.Page()
+	if len(page.Records) > 0 && page.Setting > b.Dates().Number() { // their dates would fall once it has heard
+		return stream.Page{}, &refusal{reason: wire.Refusal_UNREACHABLE, detail: "The cluster's clock has been set, and this router has yet to hear of that from control"}
+	}
 	switch refused, ok := errors.AsType[stream.Refused](err); {
 	case err == stream.ErrTrimmed:
 		err = rejection(kindTrimmed, sentence(err.Error()))

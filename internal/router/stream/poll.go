@@ -53,6 +53,7 @@ type Poll struct {
 	full    history.Position // the last that the page has room for, or never
 	goalUs  uint64           // what lagging clocks are raised to; zero until every piece has been read
 	fills   int
+	setting uint64 // see Page
 	err     error
 }
 
@@ -179,6 +180,7 @@ func (p *Poll) take(asked *piece, reply *wire.Reply) error {
 	if result.UnmarshalVTUnsafe(reply.Body) != nil || !asked.hashes.Contains(result.LastHash) {
 		return errMisfit
 	}
+	p.setting = max(p.setting, result.ClockSetting)
 	if result.LastHash < asked.hashes.Last { // the partition has split
 		rest := *asked
 		rest.hashes.First, asked.hashes.Last = result.LastHash+1, result.LastHash
@@ -266,14 +268,15 @@ func (p *Poll) ready() []history.Record {
 type Page struct {
 	Records  []history.Record
 	Next     Iterator
-	Ended    bool // the shard is closed, and has no more
-	CaughtUp bool // it has no more for now
+	Ended    bool   // the shard is closed, and has no more
+	CaughtUp bool   // it has no more for now
+	Setting  uint64 // the latest of the cluster's clock that a node told of
 }
 
 // Page follows the last round. It fails with ErrTrimmed, a Refused, or a node's bad answer.
 // A poll that fails midway still returns the records whose place is final, but never passes for one that found nothing.
 func (p *Poll) Page() (Page, error) {
-	page, least := Page{Records: p.ready(), Next: p.from}, p.least()
+	page, least := Page{Records: p.ready(), Next: p.from, Setting: p.setting}, p.least()
 	switch {
 	case p.err == ErrTrimmed || p.err != nil && len(page.Records) == 0:
 		return Page{}, p.err

@@ -656,11 +656,12 @@ type HistoryResult struct {
 	// If not zero, records after the position are gone, and this is the last of them. There are then no rows.
 	TrimmedUs     uint64     `protobuf:"varint,6,opt,name=trimmed_us,json=trimmedUs,proto3" json:"trimmed_us,omitempty"`
 	TrimmedHome   uint64     `protobuf:"fixed64,7,opt,name=trimmed_home,json=trimmedHome,proto3" json:"trimmed_home,omitempty"`
-	EraDropped    bool       `protobuf:"varint,8,opt,name=era_dropped,json=eraDropped,proto3" json:"era_dropped,omitempty"`    // it is before HistorySettings.oldest_era, so any of its rows may be gone. There are no rows
-	PresentUs     uint64     `protobuf:"varint,9,opt,name=present_us,json=presentUs,proto3" json:"present_us,omitempty"`       // the partition's clock, also if the rows are cut short. The answer knows of every trim up to it
-	LastTrimUs    uint64     `protobuf:"varint,10,opt,name=last_trim_us,json=lastTrimUs,proto3" json:"last_trim_us,omitempty"` // HistoryState's
-	OldUs         uint64     `protobuf:"varint,11,opt,name=old_us,json=oldUs,proto3" json:"old_us,omitempty"`                  // every row up to this timestamp is past the retention
-	Outlived      []*Holding `protobuf:"bytes,900,rep,name=outlived,proto3" json:"outlived,omitempty"`                         // those that outlive rows after the position
+	EraDropped    bool       `protobuf:"varint,8,opt,name=era_dropped,json=eraDropped,proto3" json:"era_dropped,omitempty"`          // it is before HistorySettings.oldest_era, so any of its rows may be gone. There are no rows
+	PresentUs     uint64     `protobuf:"varint,9,opt,name=present_us,json=presentUs,proto3" json:"present_us,omitempty"`             // the partition's clock, also if the rows are cut short. The answer knows of every trim up to it
+	LastTrimUs    uint64     `protobuf:"varint,10,opt,name=last_trim_us,json=lastTrimUs,proto3" json:"last_trim_us,omitempty"`       // HistoryState's
+	OldUs         uint64     `protobuf:"varint,11,opt,name=old_us,json=oldUs,proto3" json:"old_us,omitempty"`                        // every row up to this timestamp is past the retention
+	Outlived      []*Holding `protobuf:"bytes,900,rep,name=outlived,proto3" json:"outlived,omitempty"`                               // those that outlive rows after the position
+	ClockSetting  uint64     `protobuf:"varint,1200,opt,name=clock_setting,json=clockSetting,proto3" json:"clock_setting,omitempty"` // the number of the latest ClockSetting that the node knows of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +778,13 @@ func (x *HistoryResult) GetOutlived() []*Holding {
 		return x.Outlived
 	}
 	return nil
+}
+
+func (x *HistoryResult) GetClockSetting() uint64 {
+	if x != nil {
+		return x.ClockSetting
+	}
+	return 0
 }
 
 // A TrimStep deletes old rows. It is a part of a SweepCommand.
@@ -972,7 +980,7 @@ const file_history_proto_rawDesc = "" +
 	"\n" +
 	"tick_to_us\x18\a \x01(\x04R\btickToUs\x12\x1f\n" +
 	"\vforgiven_us\x18\b \x01(\x04R\n" +
-	"forgivenUs\"\x9c\x03\n" +
+	"forgivenUs\"\xc2\x03\n" +
 	"\rHistoryResult\x12\x1b\n" +
 	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x04R\aclockUs\x12\x1b\n" +
@@ -990,7 +998,8 @@ const file_history_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"lastTrimUs\x12\x15\n" +
 	"\x06old_us\x18\v \x01(\x04R\x05oldUs\x121\n" +
-	"\boutlived\x18\x84\a \x03(\v2\x14.heatsink.v1.HoldingR\boutlived\"\xdd\x01\n" +
+	"\boutlived\x18\x84\a \x03(\v2\x14.heatsink.v1.HoldingR\boutlived\x12$\n" +
+	"\rclock_setting\x18\xb0\t \x01(\x04R\fclockSetting\"\xdd\x01\n" +
 	"\bTrimStep\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.heatsink.v1.TrimStep.RunR\x04runs\x12\x1b\n" +
 	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x12\x1d\n" +

@@ -202,6 +202,7 @@ func (m *HistoryResult) CloneVT() *HistoryResult {
 	r.PresentUs = m.PresentUs
 	r.LastTrimUs = m.LastTrimUs
 	r.OldUs = m.OldUs
+	r.ClockSetting = m.ClockSetting
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*HistoryRow, len(rhs))
 		for k, v := range rhs {
@@ -594,6 +595,9 @@ func (this *HistoryResult) EqualVT(that *HistoryResult) bool {
 				return false
 			}
 		}
+	}
+	if this.ClockSetting != that.ClockSetting {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1170,6 +1174,13 @@ func (m *HistoryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockSetting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockSetting))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Outlived) > 0 {
 		for iNdEx := len(m.Outlived) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Outlived[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1627,6 +1638,9 @@ func (m *HistoryResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClockSetting != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockSetting))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3126,6 +3140,25 @@ func (m *HistoryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSetting", wireType)
+			}
+			m.ClockSetting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSetting |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4828,6 +4861,25 @@ func (m *HistoryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSetting", wireType)
+			}
+			m.ClockSetting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSetting |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -178,7 +178,7 @@ var introduced = map[Level][]string{
 		// Clocks.
 		"ShippingManifest.setting", "RecoveryWindow.leads", "RestorePoint.lead_s", "Transfer.lead_s", "Misdating.token", "Table.clock_setting",
 		// These need no gate: nothing of them is stored where release 0.5 reads it, and that does without them.
-		"Ping.clock_us", "Ping.clock_setting", "NodeReport.clock", "NodeReportAck.clock", "Changes.clock", "Shipment.clock_setting", "ClusterStatus.clock_disputed_ms",
+		"Ping.clock_us", "Ping.clock_setting", "NodeReport.clock", "NodeReportAck.clock", "Changes.clock", "Shipment.clock_setting", "HistoryResult.clock_setting", "ClusterStatus.clock_disputed_ms",
 
 		// Backups and restores.
 		"BackupSet.line", "BackupSet.control", "ShippingRecord.parent",
