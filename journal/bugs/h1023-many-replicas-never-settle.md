@@ -9,3 +9,5 @@
 **Cause.** This is from profiles and reading. Nothing paces elections across a node. Each leaderless replica polls every 2 to 4 s at the slowest (`internal/node/replica/search.go`), so once a round outlasts that, every answer comes too late. A peer's outbox holds 65,536 messages (`internal/rpc/outbox/outbox.go`). An overflow changes the epoch (`internal/node/mesh.go`), and then every group sends more (`PeerChanged` in `internal/node/shard`). That took 15% of the CPU, with no peer down. Reports wait behind all this, so control calls the nodes down.
 
 **Ideas for a fix,** none of them tried. Let a shard have only so many elections under way, and begin the next as one ends. Spread the work of a new epoch over many turns. Send reports ahead of both.
+
+**Test.** `TestNodesWithManyReplicasElectLeadersAfterARestart` is marked. It runs [the restart](../../e2e/scripts/limits/many_replicas_never_settle.py) on real processes, and takes minutes.

@@ -7,3 +7,5 @@
 **Cause.** `Shard.LoadItems` (`internal/node/shard/backup.go`) stops only when disks are full, which is where clients' writes stop too. `partitionMap.place` (`internal/control/controller/table_partitions.go`) uses the backup's size to count partitions, and not to choose or check disks. Moves, in contrast, stop at 80% (`internal/control/placement/disks.go`). By reading, `ImportTable` and `restore-all` load in the same way.
 
 **Ideas for a fix,** none of them tried. Stop loads where moves stop, and give that as the restore's problem. Reject a restore that plainly can't fit: control knows the backup's size and the disks' room.
+
+**Test.** `TestARestoreThatDoesNotFitLeavesRoomForOtherTablesWrites` is marked. It runs [the restore](../../e2e/scripts/limits/restore_fills_the_disks.py) on real processes, and takes over a minute.
