@@ -90,3 +90,16 @@ func TestTheExamplesStopNoRouterWhileControlIsDown(t *testing.T) {
 		t.Error("a rollout or an eviction can stop a router that no other could replace")
 	}
 }
+
+func TestPrometheusScrapesEveryControlProcess(t *testing.T) {
+	const file = "deploy/prometheus/prometheus.yml"
+	hosts := matches(`([\d.]+):7000`, read(t, ".env")["deploy/systemd/cluster.env"])
+	if len(hosts) == 0 {
+		t.Fatal("cluster.env names no control process")
+	}
+	for _, host := range hosts {
+		if !strings.Contains(read(t, file)[file], `"`+host+`:7009"`) {
+			t.Errorf("%s lacks %s", file, host)
+		}
+	}
+}

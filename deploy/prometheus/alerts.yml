@@ -14,6 +14,15 @@ groups:
           summary: "Over 1% of requests are unreachable, busy or unknown."
           runbook: docs/runbooks/alerts.md#heatsinkrequestsfailing
 
+      # The rule above has no value without routers.
+      - alert: HeatsinkRoutersDown
+        expr: max(heatsink_control_processes{role="router",state="up"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No router is up, so no client is served."
+          runbook: docs/runbooks/alerts.md#heatsinkroutersdown
+
       - alert: HeatsinkPartitionsLeaderless
         expr: max(heatsink_control_leaderless_partitions) > 0
         for: 1m
@@ -124,8 +133,11 @@ groups:
           summary: "The scheduled backup of all tables is overdue."
           runbook: docs/runbooks/alerts.md#heatsinkbackupoverdue
 
+      # A table that waits for its first copy has no age. A large one waits long, so it counts only while a job is failing.
       - alert: HeatsinkRecoveryBehind
-        expr: sum_over_time((max(heatsink_control_recovery_behind_seconds) > bool 300)[10m:1m]) >= 5
+        expr: |
+          sum_over_time((max(heatsink_control_recovery_behind_seconds) > bool 300)[10m:1m]) >= 5
+          or sum_over_time((max(heatsink_control_recovery_waiting_tables * heatsink_control_backups_held_up) > bool 0)[15m:1m]) >= 10
         labels: {severity: page}
         annotations:
           summary: "A table's latest restorable time has fallen behind."

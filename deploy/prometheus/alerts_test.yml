@@ -25,6 +25,25 @@ tests:
       - {series: 'heatsink_requests_total{outcome="unreachable"}', values: 0x38 5000 5000}
     alert_rule_test: [{alertname: HeatsinkRequestsFailing, eval_time: 40m}]
 
+  - name: HeatsinkRoutersDown fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_processes{role="router",state="up"}', values: 2x36 0x3}
+      - {series: 'heatsink_control_processes{role="control",state="up"}', values: 3x40}
+    alert_rule_test:
+      - alertname: HeatsinkRoutersDown
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "No router is up, so no client is served."
+              runbook: docs/runbooks/alerts.md#heatsinkroutersdown
+  - name: but not while one is left, or for an election of control
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_processes{role="router",state="up"}', values: 1x39 0}
+    alert_rule_test: [{alertname: HeatsinkRoutersDown, eval_time: 40m}]
+
   - name: HeatsinkPartitionsLeaderless fires
     interval: 1m
     input_series:
@@ -428,6 +447,26 @@ tests:
             exp_annotations:
               summary: "A table's latest restorable time has fallen behind."
               runbook: docs/runbooks/alerts.md#heatsinkrecoverybehind
+  - name: and for a first copy that keeps failing
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_recovery_behind_seconds', values: 0x40}
+      - {series: 'heatsink_control_recovery_waiting_tables', values: 0x28 1x11}
+      - {series: 'heatsink_control_backups_held_up', values: 0x28 1x11}
+    alert_rule_test:
+      - alertname: HeatsinkRecoveryBehind
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "A table's latest restorable time has fallen behind."
+              runbook: docs/runbooks/alerts.md#heatsinkrecoverybehind
+  - name: but not for one that only takes long
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_recovery_waiting_tables', values: 1x40}
+      - {series: 'heatsink_control_backups_held_up', values: 0x40}
+    alert_rule_test: [{alertname: HeatsinkRecoveryBehind, eval_time: 40m}]
   - name: but not for a few rounds that fail
     interval: 1m
     input_series:

@@ -74,8 +74,8 @@ resource "aws_dynamodb_table" "logins" {
     attribute_name = "expires"
     enabled        = true
   }
-  dynamic "on_demand_throughput" {
-    for_each = var.event ? [1] : []
-    content { max_read_request_units = 1500 }
+  # -1 lifts the limit. If the block were dropped instead, the provider would send an update with no change, which is refused.
+  on_demand_throughput {
+    max_read_request_units = var.event ? 1500 : -1
   }
 }
