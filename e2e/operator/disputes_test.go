@@ -107,3 +107,14 @@ func TestItemsWhoseReplicasDifferAreRefusedUntilACopyIsChosen(t *testing.T) {
 	s.run(run("compare")...)
 	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
 }
+
+// H1032: the replica that is left has no majority, so its comparison never ends.
+func TestCompareFailsWithTwoNodesDown(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Config{}, "players")
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	nodes := s.Members(cluster.Node)
+	nodes[1].Kill()
+	nodes[2].Kill()
+	s.wantFailure("was left out", "compare", "--secrets", s.Secrets(), nodes[0].Address)
+}

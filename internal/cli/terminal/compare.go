@@ -40,15 +40,19 @@ func (c *Compare) Run(ctx context.Context, cli *kong.Context) error {
 		}
 	}
 	order.Number = all.LatestOrder + 1
-	for told := time.Now(); ; {
+	for told, left := time.Now(), all.Pending; ; {
 		if all, err = c.progress(ctx, nodes.running, order); err != nil {
 			return fmt.Errorf("%w. The comparison goes on: \"heatsink status\" shows how many partitions are left", err)
 		} else if all.Pending == 0 {
 			break
 		}
 		if time.Since(told) > shortPatience {
+			if all.Pending == left && nodes.checkAllSeen() != nil { // those may have no majority, and the command will fail anyway
+				fmt.Fprintf(cli.Stdout, "%d replicas are left, and will be compared when they can be.\n", all.Pending)
+				break
+			}
 			fmt.Fprintf(cli.Stdout, "%d replicas are left. Those of an unhealthy partition wait until it is healthy.\n", all.Pending)
-			told = time.Now()
+			told, left = time.Now(), all.Pending
 		}
 		if err := sleep(ctx, askAgainAfter); err != nil {
 			return err
