@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/heatmap"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
@@ -103,6 +104,24 @@ func (p *Payment) settle(now time.Duration, decision admission.Decision) {
 	}
 	p.paid += p.ticket.Units
 	p.d.gate.Finish(now, &p.ticket, p.ticket.Units)
+}
+
+// Record shows an operator's recorder what a Delivery that has finished paying has paid, and where it met a limit.
+func (d *Delivery) Record(now time.Duration, r *heatmap.Recorder, desc *wire.Descriptor) {
+	for i := range d.payments {
+		p := &d.payments[i]
+		e := heatmap.Event{
+			Request:   &wire.Request{Kind: wire.Request_WRITE, Hash: p.part.Hash, Key: p.part.Key},
+			Partition: desc, Hot: p.ticket.Hot, Took: now - (d.deadline - payPatience),
+		}
+		if e.Units = p.paid - p.part.Credit; e.Units > 0 {
+			r.Record(now, e)
+		}
+		if p.refusal.OverALimit() && !p.part.Again { // the feed's own retries are no demand
+			e.Refused, e.Units, e.Limit = true, min(p.price-p.paid, d.lot), p.ticket.Limit
+			r.Record(now, e)
+		}
+	}
 }
 
 // covered returns the first changes, as far as they have been paid for, and the units that are left.

@@ -107,6 +107,9 @@ func (e *entries) review() {
 		finished := d.Pay(e.l.s.now)
 		if finished {
 			e.paid = append(e.paid, d)
+			if g := e.l.g; g.table.recorder != nil {
+				d.Record(e.l.s.now, g.table.recorder, g.replica.State().Desc)
+			}
 		}
 		return finished
 	})

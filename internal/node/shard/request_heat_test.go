@@ -60,3 +60,21 @@ func TestEveryReplicaRemembersASplitThroughARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIndexsWritesAreRecorded(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(5))
+	leader := st.leader(5)
+	st.look(leader)
+	st.run(time.Second)
+	part := &wire.FeedPart{Hash: 5, Key: st.increment(5).Key, Changes: []*wire.FeedChange{{Item: []byte("gone"), Units: 3}}}
+	takeBatch(st.actors[leader].shard.server, leader, testTable, &wire.FeedBatch{Parts: []*wire.FeedPart{part}})
+	st.run(2 * time.Second)
+	var served float32
+	for _, s := range heatmap.Merge(&wire.HeatQuestion{}, []*wire.HeatReport{st.look(leader)}).Seconds {
+		served += s.Writes.Served
+	}
+	if served != 3 {
+		t.Errorf("%v units of 3 are shown", served)
+	}
+}
