@@ -165,6 +165,7 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	}
 	backup.HasRequestIds = true
 	backup.Table.GlobalIndexes = slices.DeleteFunc(backup.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
+	backup.Table = b.lifecycle.policy.unmarked(backup.Table)
 	b.save(&wire.BackupJob{Id: call, Backup: backup, By: by})
 	return backup, nil
 }

@@ -79,6 +79,25 @@ func (p Policy) ofIndex(table, index *wire.Billing) *wire.Billing {
 	return p.noLower(table, hidden, nil)
 }
 
+// unmarked returns a description for a backup, without the empty warm throughputs that only mark this release's rules.
+// Release 0.4 would reject those. A mark goes only where a restore would put back the same.
+func (p Policy) unmarked(meta *wire.Table) *wire.Table {
+	meta = meta.CloneVT()
+	unmark := func(b *wire.Billing) {
+		if b.Grows() && b.Warm.Sum() == 0 {
+			b.Warm = nil
+			if p.growing(b, b).Warm.Sum() > 0 {
+				b.Warm = new(wire.Throughput)
+			}
+		}
+	}
+	unmark(meta.Billing)
+	for _, g := range meta.GlobalIndexes {
+		unmark(g.Billing)
+	}
+	return meta
+}
+
 // onDemand gives on-demand tables this release's rules, once the cluster's level allows that.
 type onDemand struct {
 	old map[*table]struct{} // that may have those of release 0.4

@@ -115,3 +115,19 @@ func TestOnDemandTablesKeepTheRulesOf04UntilTheUpgradeIsFinished(t *testing.T) {
 		w.failOver()
 	}
 }
+
+func TestABackupHasNoMarkThatARestoreWouldPutBack(t *testing.T) {
+	w := usualWorld(t, level.Warmth)
+	for name, limit := range map[string]uint64{"usual": 0, "limited": 10_000_000} {
+		w.must(w.CreateTable(w.clock, w.call(), 0, onDemandSpec(name, limit)))
+		w.run(5 * time.Second)
+		backup, err := w.Backups.Create(w.call(), "", name, &wire.Backup{Id: name})
+		if err != nil || backup.Table.Billing.Grows() != (limit > 0) {
+			t.Fatalf("the backup of %s is %v, %v", name, backup, err)
+		}
+		w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: name + "2"}, backup))
+		if was, is := w.tables.byName[name].Table.Billing, w.tables.byName[name+"2"].Table.Billing; !was.Grows() || !was.EqualVT(is) {
+			t.Errorf("%s has %v, and its copy %v", name, was, is)
+		}
+	}
+}
