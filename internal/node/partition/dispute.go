@@ -13,6 +13,7 @@ import (
 
 // An item is disputed once its replicas have been found to differ. Nothing shows which is right: a snapshot may have made a wrong copy the majority.
 // So one log entry files every copy on every replica, and puts disputedRow in the place of the item, and of each copy's entries in local indexes.
+// The feed takes that row to the entries in global indexes.
 // The replicas are then alike again, and the dispute is ordinary data, which no failover, split, merge or snapshot can lose.
 // Whatever reads or writes the item comes to that row, and is refused. Counts, expiry and backfills take it for no item.
 
@@ -25,12 +26,18 @@ func isDisputed(stored []byte) bool { return bytes.Equal(stored, disputedRow) }
 var disputed = Outcome{Refusal: wire.Refusal_BUSY, Disputed: true}
 
 // BeginDisputes returns the command that disputes some of what Differences has found. No entry since their lists may change those items.
-func BeginDisputes(st *wire.PartitionState, found []*wire.Stretch_Item) *wire.DisputeCommand {
-	cmd, local := &wire.DisputeCommand{Fence: st.Fence}, layout{indexes: layoutOf(st).indexes}
+// Global indexes are told only if the cluster has level.DisputedEntries.
+func BeginDisputes(st *wire.PartitionState, found []*wire.Stretch_Item, tellGlobal bool) *wire.DisputeCommand {
+	cmd, l := &wire.DisputeCommand{Fence: st.Fence}, layoutOf(st)
 	for _, it := range found {
-		change := &wire.Change{Row: disputedRow}
-		for _, e := range local.removeCopies(it.Place, it.Dispute).Entries {
+		change, copies := &wire.Change{Row: disputedRow}, l.removeCopies(it.Place, it.Dispute)
+		for _, e := range copies.Entries {
 			change.Entries = append(change.Entries, &wire.EntryChange{Index: e.Index, Key: e.OldKey})
+		}
+		for _, e := range copies.GlobalEntries {
+			if tellGlobal {
+				change.GlobalEntries = append(change.GlobalEntries, &wire.EntryChange{GlobalIndex: e.GlobalIndex, Key: e.OldKey, OldSize: e.OldSize})
+			}
 		}
 		cmd.Items = append(cmd.Items, &wire.DisputeCommand_Item{Place: it.Place, Change: change, Dispute: it.Dispute})
 	}

@@ -25,7 +25,7 @@ func (t *table) disputeWith(other *table) (items int) {
 		var found []*wire.Stretch_Item
 		found, start = Differences(map[string]*wire.Stretch{"ours": t.stretch(wire.CompareCommand_LIST, start), "theirs": other.stretch(wire.CompareCommand_LIST, start)}, 1)
 		for _, replica := range []*table{t, other} {
-			replica.parts[0].applyDisputes(BeginDisputes(replica.parts[0].state, found))
+			replica.parts[0].applyDisputes(BeginDisputes(replica.parts[0].state, found, true))
 		}
 		items += len(found)
 	}
@@ -154,9 +154,38 @@ func TestAChoiceReachesGlobalIndexes(t *testing.T) {
 	theirs.do(put(key, number("g", 6), number("n", 1)))
 	ours.addFeed().do(remove(keyOf(2, 2)))
 	ours.disputeWith(theirs)
-	expect(t, ours.records(), "")
+	expect(t, ours.records(), "+5:1 +6:1") // the marks
 	ours.choose(key, "theirs")
-	expect(t, ours.records(), "-5:1 -6:1 +6:1")
+	expect(t, ours.records(), "+5:1 +6:1 -5:1 -6:1 +6:1")
+}
+
+// The index has the entry of one copy, and has never had the other's.
+func TestAGlobalIndexRefusesADisputedItemUntilTheChoice(t *testing.T) {
+	for _, node := range []string{"ours", "theirs"} {
+		ours, theirs, index, key := newTable().addFeed(), newTable(), newTable(), keyOf(1, 1)
+		p, delivered := index.parts[0], 0
+		deliver := func() {
+			from := ours.parts[0]
+			for _, r := range ReadRecords(from.disk, from.state.Desc, math.MaxUint64)[delivered:] {
+				part := &wire.FeedPart{Hash: hashOf(r.Key), Key: r.Key, Changes: []*wire.FeedChange{r.Change}}
+				p.apply(&wire.Command{Kind: &wire.Command_Entries{Entries: EvaluateEntries(p.disk, p.state.Desc, []*wire.FeedPart{part}, unlimited)}})
+				delivered++
+			}
+		}
+		state := func() string {
+			return fmt.Sprint(index.refusesPage(wire.Request_SCAN, 0, &wire.RangeRead{LastHash: math.MaxUint64}), index.stored(store.Items), index.stored(store.Locators), p.state.Items)
+		}
+		ours.do(put(key, number("g", 5), number("n", 1)))
+		theirs.do(put(key, number("g", 6), number("n", 1)))
+		deliver()
+		expect(t, state(), "false 1 1 1")
+		ours.disputeWith(theirs)
+		deliver()
+		expect(t, state(), "true 2 2 0")
+		ours.choose(key, node)
+		deliver()
+		expect(t, state(), "false 1 1 1")
+	}
 }
 
 func TestOnlyItemsFromBeforeTheLevelMakeAPassOwed(t *testing.T) {
@@ -183,7 +212,7 @@ func TestADisputeOutlastsASalvageButNotItsItemsLeaving(t *testing.T) {
 		ours.do(put(key, padding(1)))
 		found, _ := Differences(map[string]*wire.Stretch{"ours": ours.stretch(wire.CompareCommand_LIST, nil), "theirs": theirs.stretch(wire.CompareCommand_LIST, nil)}, 1)
 		p := ours.parts[0]
-		logged := BeginDisputes(p.state, found)
+		logged := BeginDisputes(p.state, found, true)
 		if p.state.Desc.Generation++; left {
 			p.state.Desc.First = hashOf(key) + 1
 		}

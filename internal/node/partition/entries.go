@@ -74,7 +74,11 @@ func eachChange(g *wire.EntriesCommand_Group, e *wire.EntriesCommand_Entry, visi
 		oldSize = 0
 	}
 	if len(e.Order) > 0 {
-		visit(slices.Concat(g.Key, e.Order, e.Item), &wire.Change{Row: e.Row, OldSize: oldSize})
+		c := &wire.Change{Row: e.Row, OldSize: oldSize}
+		if isDisputed(e.Row) { // which counts as no item
+			c.Row = nil
+		}
+		visit(slices.Concat(g.Key, e.Order, e.Item), c)
 	}
 }
 
@@ -95,6 +99,9 @@ func applyEntries(w store.Writer, st *wire.PartitionState, cmd *wire.EntriesComm
 			})
 			if at := locatorPlace(table, g, e.Item); len(e.Order) == 0 {
 				w.Delete(at)
+			} else if isDisputed(e.Row) {
+				w.Set(placeOf(table, g.Hash, slices.Concat(g.Key, e.Order, e.Item)), disputedRow)
+				w.Set(at, locator{order: e.Order}.encode())
 			} else if size := decodeRow(e.Row).size; len(e.OldOrder) > 0 || size != int(e.OldSize) {
 				w.Set(at, locator{e.Order, size}.encode())
 			}

@@ -262,7 +262,8 @@ func (c *comparer) compareLists() {
 		c.rest()
 		return
 	}
-	c.log(&wire.Command{Kind: &wire.Command_Dispute{Dispute: partition.BeginDisputes(c.state(), found)}}, func() {
+	cmd := partition.BeginDisputes(c.state(), found, l.s.host.Level().Allows(level.DisputedEntries))
+	c.log(&wire.Command{Kind: &wire.Command_Dispute{Dispute: cmd}}, func() {
 		l.s.comparisons.stats.Disputes += uint64(len(found))
 		c.goOn()
 	})

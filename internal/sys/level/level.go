@@ -68,6 +68,9 @@ const (
 	WholeReads   Level = 6 // a page takes one read in each partition, and pays its ceiling in instalments
 	Holdings     Level = 6 // a history knows which rows in other partitions its trims have outlived
 
+	// Disputes.
+	DisputedEntries Level = 6 // a global index marks the entries of a disputed item
+
 	// Admission.
 	HotKeysCosts Level = 6 // a hot key's index entries, and its transactions' other items, rank as it does
 
