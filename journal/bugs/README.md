@@ -147,6 +147,16 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [H1000](h1000-a-new-secret-is-rejected.md) | a new secret was rejected at first, if its ID had been used before | fixed |
 | [H1001](h1001-slow-readers-stop-every-page.md) | four slow readers stopped every other table's pages | fixed |
 | [H1009](h1009-an-import-lists-the-whole-bucket.md) | importing one file made control list the whole bucket | fixed |
+| [H1029](h1029-no-page-without-routers.md) | nobody was paged while every router was down | fixed |
+| [H1030](h1030-no-page-without-a-first-copy.md) | nobody was paged for a table whose first copy kept failing | fixed |
+| [H1031](h1031-two-controls-not-scraped.md) | the sample `prometheus.yml` scraped three control processes of five | fixed |
+| [H1033](h1033-the-example-could-not-end-its-event.md) | the OpenTofu example couldn't be applied once its event was over | fixed |
+| [H1032](h1032-compare-with-two-nodes-down.md) | `compare` waited for ever with two nodes down | fixed |
+| [D1046](d1046-no-writes-shown-for-an-index.md) | `hot-keys` showed no writes for a global index | fixed |
+| [D1045](d1045-an-outage-shown-as-calm.md) | `history` left out an outage that took control with it | fixed |
+| [D1047](d1047-all-down-after-an-election.md) | `status` said that everything was down just after an election | fixed |
+| [D1011](d1011-a-global-index-served-a-disputed-item.md) | a global index went on serving a copy of a disputed item | fixed |
+| [H1008](h1008-no-way-back-for-on-demand-tables.md) | 0.4 couldn't restore the backup of an on-demand table | fixed |
 | [H1028](h1028-a-router-without-nodes-stays-ready.md) | a router that reached no node kept its clients | fixed |
 | [H1010](h1010-an-odd-name-stops-an-import.md) | another object's odd name made an import fail | fixed |
 | [H1103](h1103-an-export-cant-be-imported.md) | an export with one unusual item couldn't be imported | fixed |

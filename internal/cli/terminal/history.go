@@ -29,6 +29,9 @@ func (c *History) Run(ctx context.Context) error {
 	return c.show(h, func(p *page) {
 		p.line("From %s until %s: %.0f requests refused, and %.0f unavailable.",
 			text(time.Unix(h.From, 0)), text(time.Unix(h.Until, 0)), h.Traffic.Refused, h.Traffic.Unavailable)
+		if h.Traffic.Refused+h.Traffic.Unavailable > 0 {
+			p.line(`SERVED leaves out calm minutes, which aren't kept. "heatsink usage" counts those too.`)
+		}
 		showTraffic(p, h.Traffic, "")
 		if len(h.Events) > 0 {
 			p.line("\nTIME\tTABLE\tEVENT")

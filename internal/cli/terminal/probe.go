@@ -30,7 +30,11 @@ func (a *Access) describeOrProbe(ctx context.Context) (inspect.Cluster, error) {
 	}()
 	var cluster inspect.Cluster
 	described := make(chan error, 1)
-	go func() { described <- a.call(ctx, inspect.DescribeCluster, object{}, &cluster) }()
+	go func() {
+		var err error
+		cluster, err = a.describeCluster(ctx)
+		described <- err
+	}()
 	select {
 	case err := <-described:
 		if ctx.Err() == nil {

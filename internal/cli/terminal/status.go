@@ -16,9 +16,19 @@ import (
 // Without that wait, a script that wipes one node after another could pass the check and lose two.
 const newsDelay = 3 * time.Second
 
-func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err error) {
-	err = a.call(ctx, inspect.DescribeCluster, object{}, &s)
-	return s, err
+// describeCluster gives a control process that has just been elected the time to hear from the members.
+func (a *Access) describeCluster(ctx context.Context) (inspect.Cluster, error) {
+	for began := time.Now(); ; {
+		var s inspect.Cluster
+		if err := a.call(ctx, inspect.DescribeCluster, object{}, &s); err != nil || !s.JustElected {
+			return s, err
+		} else if time.Since(began) > longPatience {
+			return s, errors.New("control keeps being elected anew, and hasn't heard from all members")
+		}
+		if err := sleep(ctx, askAgainAfter); err != nil {
+			return s, err
+		}
+	}
 }
 
 // Status shows the cluster.

@@ -52,3 +52,20 @@ func TestCheckFailsWhileControlMayNotKnowEveryTable(t *testing.T) {
 		t.Errorf("it ends with %v, and says:\n%s", err, &out)
 	}
 }
+
+func TestStatusWaitsUntilANewControlHasHeardFromAll(t *testing.T) {
+	var looks atomic.Int32
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if looks.Add(1) == 1 {
+			fmt.Fprint(w, `{"JustElected": true, "UnhealthyPartitions": 6}`)
+		} else {
+			fmt.Fprint(w, `{"ControlHasMajority": true}`)
+		}
+	}))
+	defer router.Close()
+	var out strings.Builder
+	status := Status{Access: Access{client: client.New([]string{router.URL}, "id", "secret"), out: &out}}
+	if err := status.Run(t.Context()); err != nil || !strings.Contains(out.String(), "of which 0 unhealthy") {
+		t.Errorf("it ended with %v, and said:\n%s", err, &out)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/version"
 	"heatsink/internal/sys/wait"
@@ -13,8 +14,10 @@ import (
 const (
 	// ReportEvery is the longest that a router or a control process leaves between reports.
 	ReportEvery = time.Second
-	// reportTimeout outlasts an election. What a report that takes longer had to say is lost.
+	// reportTimeout outlasts an election.
 	reportTimeout = 5 * time.Second
+	// unansweredTop bounds the tables and keys that are kept while control is out of reach.
+	unansweredTop = 256
 	// farewellTimeout is how long a stop waits for a control that may be down.
 	farewellTimeout = 300 * time.Millisecond
 )
@@ -37,11 +40,17 @@ type Reporter struct {
 
 // Run reports until ctx ends. A router then says that it has stopped on purpose.
 func (r Reporter) Run(ctx context.Context, control wire.ControlClient) {
+	var kept unanswered
 	for since := time.Now(); ctx.Err() == nil; {
-		r.send(ctx, control, reportTimeout, r.report(&since))
+		report, sent := kept.addTo(r.report(&since)), time.Now()
+		if r.send(ctx, control, reportTimeout, report) {
+			kept = unanswered{}
+		} else {
+			kept.keep(sent, report.Traffic)
+		}
 		wait.For(ctx, ReportEvery-rand.N(ReportEvery/5))
 		if ctx.Err() != nil && r.Role == wire.Process_ROUTER {
-			last := r.report(&since)
+			last := kept.addTo(r.report(&since))
 			last.Stopping = true
 			r.send(context.WithoutCancel(ctx), control, farewellTimeout, last)
 		}
@@ -73,7 +82,7 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	return report
 }
 
-func (r Reporter) send(ctx context.Context, control wire.ControlClient, timeout time.Duration, report *wire.MemberReport) {
+func (r Reporter) send(ctx context.Context, control wire.ControlClient, timeout time.Duration, report *wire.MemberReport) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answer, err := control.ReportMember(ctx, report) // control notices the silence
@@ -81,4 +90,31 @@ func (r Reporter) send(ctx context.Context, control wire.ControlClient, timeout 
 	if err == nil && r.StandAside != nil {
 		r.StandAside(answer.StandAside)
 	}
+	return err == nil
+}
+
+// unanswered has the counts that control may have missed. Its own outages are when the history needs them most.
+type unanswered struct {
+	since   time.Time
+	traffic *wire.Traffic
+}
+
+func (u *unanswered) keep(sent time.Time, t *wire.Traffic) {
+	if t == nil {
+		return
+	}
+	if u.traffic == nil {
+		u.since = sent
+	}
+	var sum traffic.Sum
+	sum.Add(u.traffic, 1)
+	sum.Add(t, 1)
+	u.traffic = sum.Top(unansweredTop)
+}
+
+func (u *unanswered) addTo(report *wire.MemberReport) *wire.MemberReport {
+	if u.traffic != nil {
+		report.Unanswered, report.UnansweredMs = u.traffic, time.Since(u.since).Milliseconds()
+	}
+	return report
 }

@@ -206,6 +206,7 @@ func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
 	if s.placement.OutOfRoom() {
 		c.Waiting = append(c.Waiting, "replicas must leave their nodes, and would fill every other disk past 80%: add nodes, or delete data")
 	}
+	c.JustElected = now < silence && (!s.nodes.warm(now) || slices.ContainsFunc(c.Processes, func(p *wire.Process) bool { return !p.Up }))
 	c.Announcements = s.preparations.announcements()
 	return c
 }

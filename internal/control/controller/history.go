@@ -27,6 +27,9 @@ const (
 	answerTop, answerEvents = 50, 500
 )
 
+// gapEnds is the event of an election. Calm costs no write, so a successor can't tell when the gap began.
+const gapEnds = "control was elected. The time just before is incomplete: it has no events, and routers that kept running add their counts of it to this minute"
+
 // The history remembers refusals, hot keys and what was done, a minute at a time. Each minute is a
 // record of the catalog, so a successor has them too. A calm one is dropped, and costs no write.
 type history struct {
@@ -54,14 +57,24 @@ func (h *history) tick(now time.Duration, date int64) {
 	start := date - date%60
 	over := h.open.Start != start
 	if h.date = date; over && h.worthKeeping() || h.unsaved && now-h.savedAt >= saveEvery {
-		saved := h.current()
-		h.minutes[saved.Start], h.unsaved, h.savedAt = saved, false, now
-		h.out.put(minuteKey(saved.Start), saved)
+		h.save(now)
 	}
 	if over {
 		h.before = h.sum.Top(minuteTop)
 		h.begin(start)
 	}
+}
+
+func (h *history) save(now time.Duration) {
+	saved := h.current()
+	h.minutes[saved.Start], h.unsaved, h.savedAt = saved, false, now
+	h.out.put(minuteKey(saved.Start), saved)
+}
+
+// noteElection marks the gap that ends as this controller begins. It is saved at once, since the term may be short.
+func (h *history) noteElection() {
+	h.note(wire.Event_MEMBER, "", gapEnds)
+	h.save(0)
 }
 
 // begin opens a minute, with whatever a predecessor had saved of it.
@@ -153,7 +166,7 @@ func (h *history) describe(request *wire.HistoryRequest) *wire.History {
 		minutes[h.open.Start] = h.current()
 	}
 	answer, sum := &wire.History{Sum: &wire.Minute{Start: request.From}, HeededPatterns: true}, new(traffic.Sum)
-	wanted := wantedBy(request)
+	wanted, later := wantedBy(request), false
 	for _, start := range slices.Sorted(maps.Keys(minutes)) {
 		m := minutes[start]
 		part, own, unattributed := m.Traffic, m.EventsOmitted, uint32(0)
@@ -168,6 +181,12 @@ func (h *history) describe(request *wire.HistoryRequest) *wire.History {
 			answer.Sum.Events = append(answer.Sum.Events, events...)
 			answer.Sum.EventsOmitted += own
 			answer.EventsUnattributed += unattributed
+		} else if start >= request.Until && !later {
+			// If the next thing known is an election, the period may lie in the gap.
+			later = true
+			if i := slices.IndexFunc(events, func(e *wire.Event) bool { return e.Text == gapEnds }); i >= 0 && events[i].Time == events[0].Time {
+				answer.Sum.Events = append(answer.Sum.Events, events[i])
+			}
 		}
 	}
 	extra := max(0, len(answer.Sum.Events)-answerEvents)

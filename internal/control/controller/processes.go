@@ -67,6 +67,11 @@ func (ps *processSet) heard(now time.Duration, report *wire.MemberReport, nodes 
 	return ps.standsAside(now, p)
 }
 
+func (ps *processSet) heardWithin(now time.Duration, address string, span time.Duration) bool {
+	p := ps.byAddress[address]
+	return p != nil && p.heard > 0 && now-p.heard <= span
+}
+
 func (ps *processSet) isRouter(address string) bool {
 	p := ps.byAddress[address]
 	return p != nil && p.Role == wire.Process_ROUTER

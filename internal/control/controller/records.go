@@ -108,6 +108,9 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	}
 	s.history.unsaved = false // a node that the records show to be dead is no news
 	s.tickHistory(0)
+	if s.cfg.Date != nil && len(s.nodes.byAddress) > 0 { // a new cluster has no gap
+		s.history.noteElection()
+	}
 	s.tables.loaded()
 	s.changes.loaded(s.Keys.record.Changed)
 	s.Escrow.caughtUp = s.Escrow.past == founded && s.Escrow.record.CaughtUpFounding == cfg.Founding

@@ -21,6 +21,10 @@ func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) 
 	if report.Cluster != 0 && report.Cluster != s.Escrow.record.Origin { // another cluster's level must not become this one's
 		report.Member.Levels = &wire.Levels{Newest: report.Member.Levels.GetNewest()}
 	}
+	// If any of those reports was heard, only answers were lost, and its counts are in the history already.
+	if report.Unanswered != nil && !s.processes.heardWithin(now, report.Member.Address, time.Duration(report.UnansweredMs)*time.Millisecond) {
+		s.history.add(report.Unanswered)
+	}
 	standAside = s.processes.heard(now, report, s.nodes)
 	s.history.add(report.Traffic)
 	for _, part := range report.Traffic.GetTables() {

@@ -199,3 +199,31 @@ func BenchmarkTrouble(b *testing.B) {
 		}
 	})
 }
+
+func TestTheHistoryShowsAnOutageOfControl(t *testing.T) {
+	w, date := datedWorld(t, 3)
+	*date += 600
+	w.failOver()
+	report := &wire.MemberReport{Member: &wire.Process{Address: "r"}, Unanswered: storm("r", "match").Traffic, UnansweredMs: 500_000}
+	w.ReportMember(w.clock, report)
+	w.ReportMember(w.clock, report) // as if the answer had been lost
+	if keys := w.minuteAt(*date).Traffic.Keys; len(keys) != 1 || keys[0].Refused != 100 {
+		t.Errorf("100 were refused meanwhile, and the history has %v", keys)
+	}
+	if events := w.minuteAt(*date - 300).Events; len(events) != 1 || events[0].Text != gapEnds {
+		t.Errorf("a minute of the outage has the events %v", events)
+	}
+}
+
+func TestANewControllerSaysThatItHasYetToHearFromAll(t *testing.T) {
+	w, _ := datedWorld(t, 3)
+	w.ReportMember(w.clock, storm("r"))
+	w.run(time.Second)
+	w.failOver()
+	if !w.DescribeCluster(w.clock).JustElected {
+		t.Error("it took the router for down at once")
+	}
+	if w.run(silence + time.Second); w.DescribeCluster(w.clock).JustElected {
+		t.Error("it still makes excuses for a router that is down")
+	}
+}

@@ -75,6 +75,8 @@ type Cluster struct {
 	Waiting   []string // some of what control and replicas are waiting for
 	InDoubt   bool     // control may not know every table or node, so the counts prove nothing
 
+	JustElected bool // for up to 3 s: members that have yet to report are "unknown", and their partitions count as unhealthy and leaderless
+
 	BackupsHeldUp []string // each backup, restore or deletion of a backup that is failing, and why
 
 	Lagging []Lag // the twenty global indexes that are furthest behind, if by a second or more, or are being backfilled
@@ -118,7 +120,7 @@ func roughly(seconds uint32) string {
 // A Process is a control process or a router.
 type Process struct {
 	Role, Address, Version string
-	State                  string // up, waiting or down
+	State                  string // up, waiting, down or unknown
 	Waiting                string // for what
 	SilentSeconds          float64
 }
@@ -128,7 +130,7 @@ type Node struct {
 	Address, Zone, Store string
 	Cell                 uint32 // from 1
 	Version              string
-	State                string   // up, down, lost, disk-full, cut-links, slow, draining or drained
+	State                string   // up, down, unknown, lost, disk-full, cut-links, slow, draining or drained
 	CutFrom              []string `json:",omitempty"` // the nodes that are up, and to which it has no link
 	Replicas, Leaders    uint32
 	Bytes                int64
@@ -159,14 +161,21 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 	for _, a := range s.Announcements {
 		cluster.Announcements = append(cluster.Announcements, showAnnouncement(a))
 	}
+	cluster.JustElected = s.JustElected
+	known := func(state string) string {
+		if s.JustElected && state == "down" {
+			return "unknown"
+		}
+		return state
+	}
 	for _, p := range s.Processes {
 		cluster.Processes = append(cluster.Processes, Process{
-			Role: p.RoleName(), Address: p.Address, Version: p.Version, State: p.State(), Waiting: p.Waiting, SilentSeconds: float64(p.SilentMs) / 1000,
+			Role: p.RoleName(), Address: p.Address, Version: p.Version, State: known(p.State()), Waiting: p.Waiting, SilentSeconds: float64(p.SilentMs) / 1000,
 		})
 	}
 	for _, n := range s.Nodes {
 		cluster.Nodes = append(cluster.Nodes, Node{
-			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: stateOf(n), CutFrom: n.CutFrom, Version: n.Version,
+			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: known(stateOf(n)), CutFrom: n.CutFrom, Version: n.Version,
 			Cell: max(1, n.Cell), Replicas: n.Replicas, Leaders: n.Leaders, Bytes: n.Bytes, Load: n.Load, SilentSeconds: float64(n.SilentMs) / 1000,
 			DiskSize: n.DiskSize, DiskUsed: n.DiskUsed,
 		})

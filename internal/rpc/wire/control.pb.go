@@ -4157,11 +4157,12 @@ type ClusterStatus struct {
 	Partitions           uint32                 `protobuf:"varint,7,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	UnhealthyPartitions  uint32                 `protobuf:"varint,8,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
 	LeaderlessPartitions uint32                 `protobuf:"varint,9,opt,name=leaderless_partitions,json=leaderlessPartitions,proto3" json:"leaderless_partitions,omitempty"`
-	Moves                uint32                 `protobuf:"varint,10,opt,name=moves,proto3" json:"moves,omitempty"`                     // under way
-	InDoubt              bool                   `protobuf:"varint,128,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // control may not know every table or node, so the counts prove nothing. The first of waiting say why
-	Waiting              []string               `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`                  // some of what replicas say that they are waiting for
-	Processes            []*Process             `protobuf:"bytes,90,rep,name=processes,proto3" json:"processes,omitempty"`              // control processes, then routers, by address
-	Traffic              *Traffic               `protobuf:"bytes,91,opt,name=traffic,proto3" json:"traffic,omitempty"`                  // a second, just now
+	Moves                uint32                 `protobuf:"varint,10,opt,name=moves,proto3" json:"moves,omitempty"`                                  // under way
+	InDoubt              bool                   `protobuf:"varint,128,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`              // control may not know every table or node, so the counts prove nothing. The first of waiting say why
+	JustElected          bool                   `protobuf:"varint,1360,opt,name=just_elected,json=justElected,proto3" json:"just_elected,omitempty"` // some members have yet to report, and have had no time to: they and their partitions only seem down
+	Waiting              []string               `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`                               // some of what replicas say that they are waiting for
+	Processes            []*Process             `protobuf:"bytes,90,rep,name=processes,proto3" json:"processes,omitempty"`                           // control processes, then routers, by address
+	Traffic              *Traffic               `protobuf:"bytes,91,opt,name=traffic,proto3" json:"traffic,omitempty"`                               // a second, just now
 	UnavailableTables    uint32                 `protobuf:"varint,92,opt,name=unavailable_tables,json=unavailableTables,proto3" json:"unavailable_tables,omitempty"`
 	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"`                       // that are available, but have had requests refused
 	ExpiryLateSeconds    uint64                 `protobuf:"varint,80,opt,name=expiry_late_seconds,json=expiryLateSeconds,proto3" json:"expiry_late_seconds,omitempty"`         // see clock.Tally.Lateness
@@ -4304,6 +4305,13 @@ func (x *ClusterStatus) GetMoves() uint32 {
 func (x *ClusterStatus) GetInDoubt() bool {
 	if x != nil {
 		return x.InDoubt
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetJustElected() bool {
+	if x != nil {
+		return x.JustElected
 	}
 	return false
 }
@@ -5501,7 +5509,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\x8a\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xae\n" +
 	"\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
@@ -5520,7 +5528,9 @@ const file_control_proto_rawDesc = "" +
 	"\x15leaderless_partitions\x18\t \x01(\rR\x14leaderlessPartitions\x12\x14\n" +
 	"\x05moves\x18\n" +
 	" \x01(\rR\x05moves\x12\x1a\n" +
-	"\bin_doubt\x18\x80\x01 \x01(\bR\ainDoubt\x12\x18\n" +
+	"\bin_doubt\x18\x80\x01 \x01(\bR\ainDoubt\x12\"\n" +
+	"\fjust_elected\x18\xd0\n" +
+	" \x01(\bR\vjustElected\x12\x18\n" +
 	"\awaiting\x18\v \x03(\tR\awaiting\x122\n" +
 	"\tprocesses\x18Z \x03(\v2\x14.heatsink.v1.ProcessR\tprocesses\x12.\n" +
 	"\atraffic\x18[ \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12-\n" +

@@ -1261,6 +1261,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.LeaderlessPartitions = m.LeaderlessPartitions
 	r.Moves = m.Moves
 	r.InDoubt = m.InDoubt
+	r.JustElected = m.JustElected
 	r.Traffic = m.Traffic.CloneVT()
 	r.UnavailableTables = m.UnavailableTables
 	r.RefusedTables = m.RefusedTables
@@ -3627,6 +3628,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		}
 	}
 	if this.ClockDisputedMs != that.ClockDisputedMs {
+		return false
+	}
+	if this.JustElected != that.JustElected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7756,6 +7760,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JustElected {
+		i--
+		if m.JustElected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ClockDisputedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockDisputedMs))
 		i--
@@ -10189,6 +10205,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.ClockDisputedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockDisputedMs))
+	}
+	if m.JustElected {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20874,6 +20893,26 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JustElected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JustElected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -332,6 +332,8 @@ type MemberReport struct {
 	StreamLagsMs  map[string]uint64      `protobuf:"bytes,152,rep,name=stream_lags_ms,json=streamLagsMs,proto3" json:"stream_lags_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by table: how far behind its consumers have been, for the worst
 	LatenessNs    int64                  `protobuf:"varint,100,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"`                                                                                   // what a router's own delays and its network's add to its round trips
 	CutOff        bool                   `protobuf:"varint,101,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                                                                                               // a router reaches no node at all
+	Unanswered    *Traffic               `protobuf:"bytes,1360,opt,name=unanswered,proto3" json:"unanswered,omitempty"`                                                                                                     // the traffic of the reports that have had no answer since the last that did
+	UnansweredMs  int64                  `protobuf:"varint,1361,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`                                                                            // since the first of those was sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +443,20 @@ func (x *MemberReport) GetCutOff() bool {
 		return x.CutOff
 	}
 	return false
+}
+
+func (x *MemberReport) GetUnanswered() *Traffic {
+	if x != nil {
+		return x.Unanswered
+	}
+	return nil
+}
+
+func (x *MemberReport) GetUnansweredMs() int64 {
+	if x != nil {
+		return x.UnansweredMs
+	}
+	return 0
 }
 
 type MemberReportAck struct {
@@ -960,7 +976,7 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x01R\brequests\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x01R\arefused\"\xe8\x03\n" +
+	"\arefused\x18\x05 \x01(\x01R\arefused\"\xc5\x04\n" +
 	"\fMemberReport\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x19\n" +
 	"\acluster\x18\x80\x01 \x01(\x06R\acluster\x12\x1a\n" +
@@ -974,7 +990,13 @@ const file_traffic_proto_rawDesc = "" +
 	"\x0estream_lags_ms\x18\x98\x01 \x03(\v2+.heatsink.v1.MemberReport.StreamLagsMsEntryR\fstreamLagsMs\x12\x1f\n" +
 	"\vlateness_ns\x18d \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
-	"\acut_off\x18e \x01(\bR\x06cutOff\x1a?\n" +
+	"\acut_off\x18e \x01(\bR\x06cutOff\x125\n" +
+	"\n" +
+	"unanswered\x18\xd0\n" +
+	" \x01(\v2\x14.heatsink.v1.TrafficR\n" +
+	"unanswered\x12$\n" +
+	"\runanswered_ms\x18\xd1\n" +
+	" \x01(\x03R\funansweredMs\x1a?\n" +
 	"\x11StreamLagsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x16\x10\x17\"c\n" +
@@ -1068,19 +1090,20 @@ var file_traffic_proto_depIdxs = []int32{
 	7,  // 2: heatsink.v1.MemberReport.member:type_name -> heatsink.v1.Process
 	2,  // 3: heatsink.v1.MemberReport.traffic:type_name -> heatsink.v1.Traffic
 	13, // 4: heatsink.v1.MemberReport.stream_lags_ms:type_name -> heatsink.v1.MemberReport.StreamLagsMsEntry
-	0,  // 5: heatsink.v1.Process.role:type_name -> heatsink.v1.Process.Role
-	15, // 6: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
-	2,  // 7: heatsink.v1.Minute.traffic:type_name -> heatsink.v1.Traffic
-	9,  // 8: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
-	14, // 9: heatsink.v1.Minute.omitted_by_table:type_name -> heatsink.v1.Minute.OmittedByTableEntry
-	1,  // 10: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
-	8,  // 11: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
-	12, // 12: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 5: heatsink.v1.MemberReport.unanswered:type_name -> heatsink.v1.Traffic
+	0,  // 6: heatsink.v1.Process.role:type_name -> heatsink.v1.Process.Role
+	15, // 7: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
+	2,  // 8: heatsink.v1.Minute.traffic:type_name -> heatsink.v1.Traffic
+	9,  // 9: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
+	14, // 10: heatsink.v1.Minute.omitted_by_table:type_name -> heatsink.v1.Minute.OmittedByTableEntry
+	1,  // 11: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
+	8,  // 12: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
+	12, // 13: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_traffic_proto_init() }

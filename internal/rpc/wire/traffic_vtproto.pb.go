@@ -113,6 +113,8 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.Cursor = m.Cursor
 	r.LatenessNs = m.LatenessNs
 	r.CutOff = m.CutOff
+	r.Unanswered = m.Unanswered.CloneVT()
+	r.UnansweredMs = m.UnansweredMs
 	if rhs := m.OutOfReach; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -489,6 +491,12 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.Unanswered.EqualVT(that.Unanswered) {
+		return false
+	}
+	if this.UnansweredMs != that.UnansweredMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -967,6 +975,25 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnansweredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnansweredMs))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Unanswered != nil {
+		size, err := m.Unanswered.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.StreamLagsMs) > 0 {
 		for k := range m.StreamLagsMs {
@@ -1669,6 +1696,13 @@ func (m *MemberReport) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.Unanswered != nil {
+		l = m.Unanswered.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnansweredMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2718,6 +2752,61 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StreamLagsMs[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 1360:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unanswered", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unanswered == nil {
+				m.Unanswered = &Traffic{}
+			}
+			if err := m.Unanswered.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredMs", wireType)
+			}
+			m.UnansweredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnansweredMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -162,7 +162,7 @@ var introduced = map[Level][]string{
 	6: {
 		// Identity. These need no gate: nothing of them is stored, and release 0.5 does without.
 		"RequestBatch.cluster", "PeerBatch.cluster", "AdminRequest.cluster", "NodeReportAck.cluster", "MemberReport.cluster", "MemberReportAck.cluster", "Changes.cluster",
-		"ClusterStatus.in_doubt",
+		"ClusterStatus.in_doubt", "ClusterStatus.just_elected",
 		"TableRecord.salvaged_generation", // this one is stored, and has a gate
 
 		// Access keys. A caller's fingerprint needs no gate: it isn't stored, and release 0.5 does without.
@@ -172,8 +172,8 @@ var introduced = map[Level][]string{
 		"DenialsCommand.Block.has_tries", "INSTALMENT", "ReadResult.owed_units",
 		"HistoryState.former", "HistoryState.outlived_us", "HistoryResult.outlived",
 
-		// Readiness, which needs no gate: nothing of it is stored, and release 0.5 does without.
-		"MemberReport.cut_off",
+		// Routers' reports, which need no gate: nothing of them is stored, and release 0.5 does without.
+		"MemberReport.cut_off", "MemberReport.unanswered", "MemberReport.unanswered_ms",
 
 		// Admission.
 		"FeedPart.of_hot_keys", "Step.of_hot_key",

@@ -6,7 +6,7 @@ import { announced, bytes, count, percent, sum } from "./format.js";
 import { hottestKeys, hurtingTables, indexLink, tableLink } from "./traffic.js";
 
 // Members are listed in this order, so that trouble is at the top of six hundred.
-const tones = { down: "bad", silent: "bad", lost: "bad", "disk-full": "bad", waiting: "warn", "cut-links": "warn", slow: "warn", draining: "faint", drained: "faint", up: "good" };
+const tones = { down: "bad", silent: "bad", lost: "bad", "disk-full": "bad", waiting: "warn", "cut-links": "warn", slow: "warn", draining: "faint", drained: "faint", unknown: "faint", up: "good" };
 const rank = node => Object.keys(tones).indexOf(node.State);
 
 export function showCluster({ root, signal }) {
@@ -57,6 +57,7 @@ const tables = n => (n === 1 ? "1 table" : `${count(n)} tables`);
 
 // verdict says each thing that is wrong, so that a lesser one isn't hidden.
 function verdict(cluster) {
+  if (cluster.JustElected) return state("faint", "Control has just been elected, and has yet to hear from all");
   const ailing = [...cluster.Nodes, ...cluster.Processes].some(member => ["bad", "warn"].includes(tones[member.State]));
   const wrongs = [
     cluster.UnavailableTables && state("bad", `${tables(cluster.UnavailableTables)} unavailable`),
@@ -74,6 +75,7 @@ function tiles(cluster) {
   const up = members => `${members.filter(member => member.State === "up").length} of ${members.length}`;
   const role = name => up(cluster.Processes.filter(p => p.Role === name));
   const alarm = (label, n, note, tone) => tile(label, count(n && Math.max(1, n)), note, n ? tone : "plain");
+  if (cluster.JustElected) return el("div.tiles", null, tile("Partitions", count(cluster.Partitions), "their state isn't known yet"));
   return el("div.tiles", null,
     tile("Served", count(Served), `a second, in ${tables(cluster.Tables)}`),
     alarm("Refused", Refused, "a second, over a limit", "refused"),
