@@ -80,6 +80,7 @@ func TestEachSplitMoveAndMergeIsRemembered(t *testing.T) {
 
 func TestCalmTrafficWritesNothingAndAStormIsBounded(t *testing.T) {
 	w, date := datedWorld(t, 3)
+	*date += 60 // the minute of an election isn't calm
 	calm := &wire.MemberReport{Member: &wire.Process{Address: "r"}, SpanMs: 1000, Traffic: &wire.Traffic{Outcomes: []float64{1000}}}
 	for second := range 180 {
 		if w.ReportMember(w.clock, calm); second == 1 {
