@@ -74,8 +74,8 @@ resource "aws_dynamodb_table" "logins" {
     attribute_name = "expires"
     enabled        = true
   }
-  # -1 lifts the limit. If the block were dropped instead, the provider would send an update with no change, which is refused.
+  # Keep this block once it is there. If it were dropped, the provider would send an update with no change, which is refused.
   on_demand_throughput {
-    max_read_request_units = var.event ? 1500 : -1
+    max_read_request_units = var.event ? 1500 : 500
   }
 }
