@@ -13,7 +13,7 @@ A timestamp was both an order, which must never fall, and a date, which must be 
 5. **With right clocks it is exact**, whatever is restarted and however late messages are.
 6. **A date is a timestamp less a lead of whole seconds**, which all tables share. So one second cuts every table at one timestamp, and transactions stay whole.
 7. **A timestamp that didn't come from the clock is in the log as such before its write is.** No restore ends among those.
-8. **While most wall clocks are 0.9 s or more from its date, nobody can tell who is right.** A restore to a time that this could affect waits. Only an operator ends that in the wall clocks' favour, and those seconds are then refused.
+8. **While most wall clocks are 0.9 s or more from its date, nobody can tell who is right.** A restore to a time that this could affect waits. Only an operator ends that in the wall clocks' favour, and those seconds are then refused. No reboot ends it.
 
 ## How it works
 
@@ -51,6 +51,8 @@ All but the first were only reasoned.
 - With one machine's clocks running 8% fast or slow, control's included, the others stayed within 6 ms, and that one within 0.6 s.
 
 On real processes, the review's six scripts hold, and refuse no second. `every_machine_loses_its_uptime.py` reboots six nodes into time namespaces. With right clocks that cost no second. With clocks ten minutes fast, new seconds were restorable within 2 s of `trust-clocks`. `a_lead_outlasts_an_upgrade.py` rolls from 0.5 in both orders while timestamps lead by 25 s.
+
+An independent check then found no wrong date under faults, but eight bugs at the design's edges ([D1201](bugs/d1201-trust-clocks-cuts-a-deleted-tables-end.md) to [H1208](bugs/h1208-two-clocks-and-no-third.md), which is open). Two came from treating "latest" as a date, and three from needing a majority where release 0.5 had guessed.
 
 ## What it costs, and what is left
 

@@ -17,7 +17,11 @@ import (
 const maxWaiting = 20
 
 // NodesInService counts the nodes, up or down, but for those that have been declared lost, or are dead and have been replaced.
-func (s *Controller) NodesInService() int { return len(s.nodes.byAddress) - s.nodes.replaced }
+// No declaration takes it below three, or one wrong clock could decide the date.
+func (s *Controller) NodesInService() int {
+	listed := len(s.nodes.byAddress) - s.nodes.replaced
+	return max(listed-s.nodes.unreplaced, min(listed, 3))
+}
 
 // NodeAddresses returns a digest of all nodes' addresses, and the addresses too unless that digest is the known one.
 func (s *Controller) NodeAddresses(known uint64) (addresses []string, digest uint64) {

@@ -80,11 +80,12 @@ func (n *node) wantsFull(now time.Duration) bool {
 
 // A nodeSet knows the storage nodes, judges which of them are alive, and keeps placement told.
 type nodeSet struct {
-	byAddress map[string]*node
-	digest    uint64        // of the addresses
-	lost      []uint64      // stores that an operator has declared lost
-	cutOffAt  time.Duration // when nearly all were last silent
-	replaced  int           // as of the last review: dead, with nothing left on them
+	byAddress  map[string]*node
+	digest     uint64        // of the addresses
+	lost       []uint64      // stores that an operator has declared lost
+	cutOffAt   time.Duration // when nearly all were last silent
+	replaced   int           // as of the last review: dead, with nothing left on them
+	unreplaced int           // nodes that have been declared lost, and still have replicas
 
 	placement *placement.Cluster
 	history   *history
@@ -144,10 +145,12 @@ func (ns *nodeSet) review(now time.Duration) {
 	if ns.nearlyAllSilent(now) {
 		ns.cutOffAt = now
 	}
-	ns.replaced = 0
+	ns.replaced, ns.unreplaced = 0, 0
 	for address, n := range ns.byAddress {
-		if ns.assess(now, n); ns.isLost(n) || n.condition == placement.Dead && ns.placement.Usage(address).Replicas == 0 {
+		if ns.assess(now, n); n.condition == placement.Dead && ns.placement.Usage(address).Replicas == 0 {
 			ns.replaced++
+		} else if ns.isLost(n) {
+			ns.unreplaced++
 		}
 	}
 }

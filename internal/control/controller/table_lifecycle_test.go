@@ -307,11 +307,13 @@ func TestAnUpdateThatAnotherHasOvertakenIsRejected(t *testing.T) {
 
 // F1203.
 func TestANodeThatIsDeclaredLostIsNotInService(t *testing.T) {
-	w := newWorld(t, 3)
-	w.activeTable("players", 100)
-	w.hosts[0].down, w.hosts[1].down = true, true
+	w := newWorld(t, 4)
+	for _, name := range []string{"players", "guilds", "matches", "scores"} { // so that every node has a replica
+		w.activeTable(name, 100)
+	}
+	setDown(true, w.hosts[1:]...)
 	w.run(time.Minute)
-	if w.declareLost(w.hosts[:2]...); w.NodesInService() != 1 {
+	if w.declareLost(w.hosts[1:]...); w.NodesInService() != 3 {
 		t.Errorf("%d are in service", w.NodesInService())
 	}
 }
