@@ -124,6 +124,7 @@ wrong answers don't suffer from that. Latencies do.
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
 - [reading-imports](reading-imports.md): each stretch of a file is an item or a counted error, or the import fails
+- [release-0.6-measured](release-0.6-measured.md): what the fixes cost single-item calls
 - [level-6](level-6.md): why the oldest level stays at 4
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
 - [escrow](escrow.md): a few nodes keep what no partition logs, so that an old catalog gets it back

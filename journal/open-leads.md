@@ -2,6 +2,52 @@
 
 None has been repeated with a control, or each is a gap in what was tried. So none is a known issue yet.
 
+## Left by the fixes of 0.6
+
+Most are by reading. The fixes of the fixes (D1300 to D1303, H1300, H1301, S1301, D1201 and up, D1130, D1131, and those of D1320's group), and those of D1011, D1045 to D1047, H1008 and H1029 to H1033, have had no independent check.
+
+**Fixed only in part**
+
+- D1100: a table that is deleted before its turn is named, and the set is incomplete. Copying it out of turn would save its items. One that is deleted in the second before the set lists its tables isn't named.
+- D1106: `restore-all` names the tables that it had restored earlier, and still succeeds, even if they have been written to. Failing needs partitions to report their first write. The finder's script still fails.
+- D1123: a standby that is restored to a time is `stale`, so `promote` warns. It still opens a half-copied table. D1125 has no test. D1031 was mended in the runbook only.
+- D1240 brings D281 back: a failed set of 30,000 tables leaves as many backups, with no way to delete them together.
+- D1103: if no partition with a mark answers, a clone still inherits the original's whole past.
+- D1000: only routers refuse an overruled replica. A node that asks a transaction's anchor could hear one. A catalog from before the salvage could give routers the old route.
+- `restore-all --at latest` of a lost cluster whose shipping had stalled succeeds at that old time, and keeps a newer set out.
+
+**Failed once, on a machine with five times its load**
+
+- `TestEveryFeatureWorksAcrossAnyOneCutLink`, with one link from a node to a router cut: a split was made, and for 90 s the router couldn't record or find that. Eight more runs passed, and so did 36 splits under that cut on each of 0.5 and this build. It was not traced, and may be a real hang.
+- `TestTorture/a_member_stays_down`: after a power cut, control did not see a node's partitions all caught up in time. Drains moved 356 replicas meanwhile.
+
+**Bystanders**
+
+- The scorecard's totals are unchanged, and no special case of `admission` could be deleted. It can play no index or transaction, and draws no shapes from seeds. None of the older breaches was tried.
+- A slow crowd with no hot key still gets an index's other writers refused, and still vetoes splits. A burst of two writes for each player still loses seats behind a full pool.
+- F1007's script showed refusals in 1 to 4 bursts of 16. Seed 9000000047 lost its mark for H14 by a reshuffle.
+- Steady bystanders' p99 in `twice` was [higher in two pairs of three](release-0.6-measured.md), within the runs' intervals.
+
+**Clocks, backups and exports**
+
+- A laptop's sleep leaves `dev`'s clock late until `trust-clocks`. A disputed clock has no metric of its own. The simulation gives every node the true clock, so it never reaches a guess or a lead.
+- Below level 6, a deletion still waits only 5 s. While control is elected with the store down, even a table without a first copy waits.
+- The audit of the store looks for bases, and not for files of changes, and takes five days for 30,000 tables. Links of 0.5 have no spare. `status --check` passes with the store unmounted, if nothing uses it.
+- Tombstones are never deleted. `ListExports` without a table lists all of `transfers/` for each page. Sets of 30,000 real members have not been timed. `Bucket.Names` and `Source.Find` could be one.
+- If a set's list is missing after an election, the schedule stops until it is deleted. `startJobs` never resets `refusedSince`. A full store is never pruned.
+- Nothing ties a prefix to a key, so an import of a wide prefix takes any tenant's exports under it. An import is `COMPLETED` with items missing for a record with two `Item` keys, and for a CSV of one column whose line ends differ. A gzipped file among plain ones gives a wrong count of errors. A name that isn't UTF-8 holds an import up.
+
+**Elsewhere**
+
+- A large answer other than a batch claims its room after the read, so a refused one may have cost units. A router that reaches neither control nor any node leaves the load balancer, even if all do.
+- Restarts keep a stream's records beyond a quarter more than the retention. Past 12 reshapes and a leap of hours, `TRIM_HORIZON` could skip young rows. The simulation's check of readers now lets them skip expired rows.
+- The property test of denials sends lone writes: no transactions, batches or routers. A token's claim is given up after 250 ms, which is less than a failover after a pause.
+- A cutover can't check its right to `UpdateTable` at DynamoDB beforehand. A killed follower leaves `ready`, and `promote` doesn't warn while an index is made again. A second child shard that is listed late, and 300 tables, were not tried.
+- `found --nodes N` with too small an N can still found a second cluster. With an empty catalog, the first node to report decides which founding is recovered.
+- D1011 marks no dispute from before level 6, and none in an index that is made meanwhile. A first copy that hangs without failing pages nobody.
+- `docs/streams.md` promises that lowering the retention frees room at once, which H1022 breaks. The manual has grown by 1,600 words, half of them known issues. The gates of level 5 [could be deleted](level-6.md).
+- The list of bugs gave `replica/yield.go` as a cause of D1000, which needed no change, and missed the flat queue's part in F1005. Of errors that most clocks share, more than the one at the start has stayed: a slew, and steps under 0.9 s.
+
 ## The main job
 
 - **At full size, [the questions about throttled writes](where-the-time-goes.md#what-stands-in-the-way) probably slow bystanders fourfold** at a third of the rate. That is inferred from packets, and has no marked test of its own. The calm's refusals at the whole rate are not traced to a node. The rig's machines that keep profiles leave archives of over 250 KB. No test on real processes covers standing aside, and its doubling times have not run on a cluster.
@@ -50,15 +96,11 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Recovery, exports and on-demand tables
 
-- **Take these first.** After clocks are put back by 3 s or less, a restore can lack its last 3 s of writes, and so can one after a lead that nobody saw end. Both are [stated as limits](../docs/promises.md#clocks), and have no fix or marked test. Nobody but its author has judged the outside check's allowance of 4 s for the first.
 - Recovery raises bystanders' p99 1.1 to 1.2 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
 - Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
 - An election restarts the bases that are being made. Nothing notices a lost file before a restore, or prunes a dead cluster's.
 - `restore-all` can't check control's date of a table's creation for the time before a manifest first listed the table. It [names such a table](bugs/d940-restore-all-forgets-a-table-without-a-base.md), and succeeds.
-- If one node's clock is put right within a second of another's going ahead, [most seem fast](bugs/d861-one-fast-clock-stops-recovery.md#the-fix), and the lesser error is refused.
-- `restore-all` of a set with no tables succeeds, and after a disaster the newest set may be the new cluster's own. Only the manual warns of that.
-- Clocks that are ahead until a power cut, and right after one that outlasts the lead, are never seen to fall. [Their leap](bugs/d881-a-lead-that-nobody-saw-end.md) costs only one round.
 - The bound of 110% was not tried at 40,000, idle tables were measured at 3,000, and an import into an on-demand table is no longer split beforehand. The Kubernetes files and the Dockerfile have changed, and were not run. There is no gzip, CORS or PROXY protocol.
 
 ## Usage
@@ -83,9 +125,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 - A backfill may queue behind a lagging index's changes.
 - A dead router's slow lock, if only eventually consistent reads meet it, may last 4 s.
 - A comparison covers items and global indexes' entries, but not local indexes, expiry entries or request IDs. A write or a move before the first pass can erase a difference. One disputed item stops its table's full scans and backups, and so `backup-all`.
-- After a mistaken `found`, a router that runs on while it is undone can finish the first cluster's upgrade. Only the runbook prevents that, by stopping the routers. Nodes of 0.3 hold no deposit, so such a founding would admit them. `status` says "healthy" while it turns another cluster's nodes away.
 - A disk that fills completely before the ring's keeper has made room for votes is no longer tested. That window was closed at once with Pebble's log.
-- Deleting a `FAILED` backup in a copy of a cluster deletes the original's, if that is still being made. Once it is finished, the copy shows it as `AVAILABLE`.
 - `catalog/ahead.go` learns of each save of the database from a line that bbolt logs. Look at it when etcd is upgraded.
 
 ## Seen once or twice
