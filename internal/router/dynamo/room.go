@@ -12,6 +12,7 @@ const (
 	// roomBytes is for the answers that are too large for their connection's own buffer. One access key on one table may have half.
 	roomBytes = 512 << 20
 	// An answer of over oneItemBytes leaves this share of the room to smaller ones, so that a table's batches don't shut out its single items.
+	// A batch shrinks until it fits, so however small it is, it leaves half of that share.
 	oneItemBytes, oneItemShare = 1 << 20, 8
 )
 
@@ -48,6 +49,7 @@ type claim struct {
 	room  *room
 	key   string
 	table uint64
+	batch bool
 	bytes int
 }
 
@@ -59,6 +61,8 @@ func (c *claim) resize(bytes int) bool {
 	key, table, free := r.byKey[c.key]+more, r.byTable[c.table], r.most-r.held-more
 	if table.held += more; bytes > oneItemBytes {
 		free -= r.most / oneItemShare
+	} else if c.batch {
+		free -= r.most / oneItemShare / 2
 	}
 	// A mean of the two leaves some to the key's other tables, and to the table's other keys. The table counts for more, since one key often serves them all.
 	if more > 0 && (key+3*table.held)/4 > free {
@@ -102,6 +106,16 @@ type space struct {
 	key   string
 	table *table // the call's, which may not have been opened yet
 	claim *claim // it outlives the call
+	batch bool
+}
+
+// batchOf makes the answer that of a batch, which takes that table's room. It gives up what it held of another's.
+func (s *space) batchOf(t table) {
+	*s.table, s.batch = t, true
+	if s.claim != nil && s.claim.table != t.id {
+		s.claim.release()
+		s.claim.table = t.id
+	}
 }
 
 // hold reports whether the answer may take so much memory.
@@ -110,7 +124,7 @@ func (s *space) hold(bytes int) bool {
 		return true
 	}
 	if s.claim == nil {
-		s.claim = &claim{room: s.room, key: s.key, table: s.table.id}
+		s.claim = &claim{room: s.room, key: s.key, table: s.table.id, batch: s.batch}
 		s.http.Sent = s.claim.release
 	}
 	return bytes <= s.claim.bytes || s.claim.resize(bytes)

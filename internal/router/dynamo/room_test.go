@@ -208,3 +208,44 @@ func TestAPageOfRecordsEndsWhereTheRoomDoesAndItsIteratorGoesOnFromThere(t *test
 		t.Errorf("after %d records the iterator is %q, want %q", len(got.Records), got.NextShardIterator, want)
 	}
 }
+
+func TestBatchesThatHaveShrunkStillLeaveRoomForSingleItems(t *testing.T) {
+	d := openDoor(t)
+	answers := d.crowd()
+	for range 60 {
+		answers = append(answers, d.begin("BatchGetItem", getLargeItems))
+	}
+	for call, body := range map[string]string{
+		"GetItem":    `{'TableName':'players','Key':{'pk':{'S':'1'}}}`,
+		"DeleteItem": `{'TableName':'players','Key':{'pk':{'S':'2'}},'ReturnValues':'ALL_OLD'}`,
+	} {
+		if got := d.call(call, body); got.status != http.StatusOK {
+			t.Errorf("%s got %d: %.200s", call, got.status, got.body)
+		}
+	}
+	for _, response := range answers {
+		response.Body.Close()
+	}
+	d.awaitAnEmptyRoom()
+}
+
+func TestABatchOfTwoTablesTakesTheRoomOfTheOneThatFillsIt(t *testing.T) {
+	d := openDoor(t)
+	for i := range largeItems {
+		d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'S':'%d'},'a':%s}}`, i, text(300<<10))).is(`{}`)
+	}
+	d.awaitAnEmptyRoom()
+	for _, absent := range []int{1, largeItems + 1} {
+		bags := `'bags':{'Keys':[` + numbered(`{'pk':{'S':'ann'},'sk':{'N':'%d'}}`, absent) + `]},`
+		response := d.begin("BatchGetItem", strings.Replace(getLargeItems, `'players'`, bags+`'players'`, 1))
+		r := d.server.room
+		r.mu.Lock()
+		all, players := r.held, r.byTable[tableOf(d.tables["players"]).id].held
+		r.mu.Unlock()
+		if all == 0 || players != all {
+			t.Errorf("beside %d absent keys of another table, the items' table holds %d bytes of %d", absent, players, all)
+		}
+		response.Body.Close()
+		d.awaitAnEmptyRoom()
+	}
+}
