@@ -6,7 +6,7 @@
 
     (what its key holds + 3 × what its table holds) / 4  ≤  what is left free
 
-and one of over 1 MiB leaves 64 MiB more. So one key on one table stops at 224 MiB of large answers and 256 MiB in all, which was the old limit, and one key on any number of tables at four fifths of the room.
+and one of over 1 MiB leaves 64 MiB more, and a smaller batch 32 ([H1320](bugs/h1320-slow-batches-shut-out-single-items.md)). So one key on one table stops at 224 MiB of large answers, 240 of batches and 256 MiB in all, which was the old limit, and one key on any number of tables at four fifths of the room.
 
 | with no room | |
 |---|---|
@@ -36,4 +36,4 @@ Twelve readers of 20 MB batches at 10 MB a second: four were cut short before, a
 - Greedy tenants that arrive one after another each take half of what is left, so the fifth finds little until the first's answers end. They then settle at equal shares.
 - The nodes' replies aren't in the ledger until a table is short. The lanes' backlog bounds those that wait to be made into JSON.
 - A page or a single item is read before its size is known, so one that finds no room may have cost its units.
-- An answer is still cut short when a router stops and 5 s pass, or when it is out of connections and all of those are taking answers.
+- An answer is still cut short when a router is killed, as `dev` does 15 s after it asks one to stop, or when it is out of connections and all of those are taking answers.

@@ -155,6 +155,7 @@ spec:
   template:
     metadata: {labels: {app: heatsink, role: router}}
     spec:
+      terminationGracePeriodSeconds: 45 # preStop, 5 s for the requests in hand, and 30 s for clients to read their responses
       enableServiceLinks: false # their variables could be taken for flags
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}

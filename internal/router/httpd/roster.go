@@ -178,14 +178,33 @@ func (r *roster) drain() {
 	for _, c := range arriving {
 		c.evict(ErrStopping)
 	}
-	for open := len(r.slots); open > 0; open-- {
+	for open := len(r.slots); open > 0; {
 		select {
 		case <-r.free:
+			open--
 		case <-timeout:
-			slog.Warn("stopped with client connections still open", "connections", open)
-			return
+			if !r.awaitAnswers() {
+				slog.Warn("stopped with client connections still open", "connections", open)
+				return
+			}
+			timeout = time.After(lastWordsTimeout)
 		}
 	}
+}
+
+// awaitAnswers gives the answers that have begun the rest of their time, since no client can be told of an error in the middle of one.
+// It reports whether there were any.
+func (r *roster) awaitAnswers() (waited bool) {
+	for c := range r.all {
+		if !c.takesAnAnswer() {
+			continue
+		}
+		for due := c.since.Load() + int64(r.limits.Transfer); r.slots[c.slot].Load() == c && sinceStart() < due; {
+			waited = true
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return waited
 }
 
 // dismiss has a connection closed between requests. It returns false if one is arriving: SDKs write the head and the body apart.

@@ -50,7 +50,7 @@ type Limits struct {
 
 	Transfer time.Duration // to send a request, or to take a response
 	Idle     time.Duration // between requests, for a trusted connection
-	Drain    time.Duration // for requests in hand, once the server is to stop
+	Drain    time.Duration // for requests in hand, once the server is to stop. A response that has begun by then still has its Transfer
 }
 
 // Why a request couldn't be read, besides that it isn't HTTP.

@@ -472,6 +472,25 @@ func TestARequestInHandIsAnsweredBeforeTheServerStops(t *testing.T) {
 	})
 }
 
+func TestAResponseThatHasBegunOutlastsTheDrain(t *testing.T) {
+	const response = 8 << 20
+	limits := roomy
+	limits.Drain = time.Millisecond
+	everyWay(t, limits, echo, func(t *testing.T, s *site) {
+		slow := s.trusted().send(post("x", fmt.Sprint("X-Times: ", response)))
+		slow.in.Peek(1)
+		drained := make(chan struct{})
+		go func() { s.stop(); close(drained) }()
+		select {
+		case <-drained:
+			t.Error("the process would have ended in the middle of a response")
+		case <-time.After(3 * lastWordsTimeout):
+		}
+		slow.expect(200, strings.Repeat("x", response)).expectEnd()
+		<-drained
+	})
+}
+
 // An SDK writes the head and the body apart, so the stop may come between them.
 func TestARequestThatIsArrivingIsServedBeforeTheServerStops(t *testing.T) {
 	everyWayAlone(t, roomy, echo, func(t *testing.T, s *site) {
