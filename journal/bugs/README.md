@@ -24,6 +24,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1005](d1005-a-write-rejected-for-its-date-is-stored.md) | a write that was rejected for its UUIDv7's date was stored seconds later | fixed |
 | [D1006](d1006-a-claim-skipped-after-a-split.md) | after a split, three reused tokens in four committed a second transaction | fixed |
 | [D1007](d1007-large-answers-are-cut-short.md) | a dozen large reads at once got 200s that were cut short | fixed |
+| [D1320](d1320-a-stop-cuts-an-answer-short.md) | a router that was stopping cut a 200 short after 5 s | fixed |
 | [D1008](d1008-a-page-of-several-moments.md) | one page of an index had an item twice, or lacked it | fixed |
 | [D1009](d1009-a-closed-shard-takes-records.md) | a shard that was listed as closed took new records, which consumers at `LATEST` missed | fixed |
 | [D1010](d1010-an-old-record-without-its-successor.md) | `TRIM_HORIZON` gave an item's old record, and silently left out its later one | fixed |
@@ -146,6 +147,8 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [a batch's retry](retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
 | [H1000](h1000-a-new-secret-is-rejected.md) | a new secret was rejected at first, if its ID had been used before | fixed |
 | [H1001](h1001-slow-readers-stop-every-page.md) | four slow readers stopped every other table's pages | fixed |
+| [H1320](h1320-slow-batches-shut-out-single-items.md) | slow readers of batches got their table's large single items refused | fixed |
+| [H1321](h1321-a-batch-fills-another-tables-room.md) | a batch of two tables took the room of the first | fixed |
 | [H1009](h1009-an-import-lists-the-whole-bucket.md) | importing one file made control list the whole bucket | fixed |
 | [H1029](h1029-no-page-without-routers.md) | nobody was paged while every router was down | fixed |
 | [H1030](h1030-no-page-without-a-first-copy.md) | nobody was paged for a table whose first copy kept failing | fixed |
@@ -582,6 +585,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H1025](h1025-compare-stops-service.md) | `heatsink compare` stalls every table on nodes with thousands of partitions | open |
 | [H1026](h1026-a-wide-shard-stalls.md) | with one node of three down, a stream's shard of over 64 partitions can't be read | open |
 | [H1027](h1027-full-disks-stop-a-stream.md) | on disks that are quite full, a stream can't be read, and is said to be read too fast | open |
+| [H1322](h1322-a-cut-off-zones-router-stays-ready.md) | a router in a zone that is cut off serves nothing, and stays ready | open |
 | [H1101](h1101-a-restore-fills-the-disks.md) | a restore that doesn't fit fills the disks, and other tables' writes are refused | open |
 | [H1380](h1380-the-consoles-faults.md) | the console hides long names, leaves out reasons, and shows a few wrong figures | open |
 **Found in 0.5: cutovers and standbys**

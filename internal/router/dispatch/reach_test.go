@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 func TestAnIdleRouterKnowsWhetherItReachesAnyNode(t *testing.T) {
@@ -38,4 +40,24 @@ func TestAnIdleRouterKnowsWhetherItReachesAnyNode(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its own zone's node answers, but can neither lead nor vouch for a read.
+func TestARouterThatReachesOnlyAMinorityKnowsThatItIsCutOff(t *testing.T) {
+	if knownbug.Fails(t, "H1322", `it takes one follower for the cluster`) {
+		return
+	}
+	inWorld(t, func(w *world) {
+		ctx, stop := context.WithCancel(w.t.Context())
+		defer stop()
+		var cutOff atomic.Bool
+		w.Dispatcher.SetNodes([]string{"a", "b", "c"})
+		w.set("a", dead)
+		w.set("b", dead)
+		go w.Dispatcher.WatchReach(ctx, cutOff.Store)
+		time.Sleep(40 * time.Second)
+		if synctest.Wait(); !cutOff.Load() {
+			t.Error("it takes one follower for the cluster")
+		}
+	})
 }
