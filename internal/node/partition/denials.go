@@ -248,3 +248,44 @@ func (b Basis) retryWasDenied(disk store.Reader, hash, fingerprint uint64, count
 	}
 	return found
 }
+
+// A denialListing is the part of a Listing that keeps a throttled write out of the next table.
+type denialListing struct {
+	spans  []store.Span
+	dateAt int // in a key
+
+	// A denial doesn't say how far ahead it was dated. So it counts as a fast clock's if it is well after the other writes' dates.
+	fastAfterMs int64
+	anyFast     bool
+}
+
+// latestStoppedMs is the latest date of an earlier attempt of a throttled one, if its SDK has only corrected its clock by steps.
+func latestStoppedMs(signed int64) int64 { return (signed + wire.SDKClockSteps) * 1000 }
+
+// listDenials takes writes that have the dates of the records, and adds those of the denials.
+func listDenials(st *wire.PartitionState, writes *wire.RecentWrites) denialListing {
+	l := denialListing{dateAt: len(denialKey(st.Desc.Table, 0, 0)), fastAfterMs: writes.LatestOtherMs + latecopy.FastMs}
+	for i, volume := range st.Denials.GetVolumes() {
+		if volume.Count > 0 {
+			l.spans = append(l.spans, denialSpan(st.Desc, uint32(i)))
+		}
+	}
+	if len(l.spans) > 0 && st.Denials.LatestSignedS != 0 {
+		latest := latestStoppedMs(st.Denials.LatestSignedS)
+		l.anyFast = latest > l.fastAfterMs
+		writes.LatestSignedMs = max(writes.LatestSignedMs, latest)
+		writes.LatestOtherMs = max(writes.LatestOtherMs, min(latest, l.fastAfterMs))
+	}
+	return l
+}
+
+// read takes a row of one of the spans.
+func (l denialListing) read(key, block []byte, add func(fingerprint uint64, fast bool)) {
+	signed := binary.BigEndian.Uint64(key[l.dateAt:])
+	if signed == byCount { // a block has it too
+		return
+	}
+	for fingerprint := range denialsIn(block, len(key) > l.dateAt+8+8) {
+		add(fingerprint, l.anyFast && latestStoppedMs(int64(signed)) > l.fastAfterMs)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -95,5 +96,43 @@ func TestAMergeDoesNotHastenTheEndOfEitherSidesDenials(t *testing.T) {
 			tb.denyAttempts(neighbour, 2*DenialsKept+2000, 1)
 			expect(t, tb.serve(held).Refusal, wire.Refusal_NOT_REFUSED)
 		}
+	}
+}
+
+// D1131.
+func TestTheNextTableOfANameRefusesAThrottledWrite(t *testing.T) {
+	const limit = 100
+	for name, c := range map[string]struct {
+		stored bool
+		others int
+		ahead  time.Duration
+		try    wire.SDKTry
+	}{
+		"alone":                           {},
+		"with a try":                      {stored: true, try: wire.NewSDKTry([]byte("call"), 2)},
+		"among too many":                  {stored: true, others: 1000},
+		"among too many, and none stored": {others: 1000},
+		"of a fast clock":                 {stored: true, ahead: 10 * time.Minute},
+		"of a fast clock, among too many": {stored: true, others: 1000, ahead: 10 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tb := newTable()
+			if c.stored {
+				tb.do(increment(key).as("stored").signed(tb.now()))
+			}
+			throttledAt := tb.now().Add(c.ahead)
+			held := increment(key).as("held").signed(throttledAt.Add(time.Second).Truncate(time.Second)).request() // its SDK then set its clock back
+			var list DenialList
+			list.Add(held.Hash, requestOf(held).name, wire.NewAttempt(throttledAt.Unix(), 2), c.try)
+			tb.logDenials(held.Hash, &list)
+			tb.denyMany(held.Hash, c.others)
+
+			p, all := tb.at(held.Hash), new(wire.RecentWrites)
+			latecopy.Gather(all, ListWrites(p.state).Read(p.disk, limit, unlimited), limit)
+			earlier := latecopy.AfterDeletion(nil, all, tb.now().UnixMilli(), limit)
+			expect(t, latecopy.BarsCopy(earlier, held), true)
+			expect(t, latecopy.BarsCopy(earlier, increment(key).as("new").signed(tb.now()).request()), c.others > 0)
+			expect(t, latecopy.BarsCopy(earlier, increment(key).as("later").signed(tb.now().Add(3*time.Second)).request()), false)
+		})
 	}
 }

@@ -62,10 +62,12 @@ func (q request) mustRecordAgain(r store.Reader, b Basis, req *wire.Request, fir
 	})
 }
 
-// A Listing finds the writes that a deleted partition remembers, so that the next table of its name can tell copies of them.
+// A Listing finds the writes that a deleted partition remembers, stored or denied, so that the next table of its name can tell copies of them.
 type Listing struct {
 	writes *wire.RecentWrites
 	spans  []store.Span
+
+	denials denialListing
 }
 
 // ListWrites takes what it needs of the state.
@@ -83,6 +85,7 @@ func ListWrites(st *wire.PartitionState) Listing {
 			l.writes.LatestSignedMs = max(l.writes.LatestSignedMs, r.LastMs)
 		}
 	}
+	l.denials = listDenials(st, l.writes)
 	return l
 }
 
@@ -91,24 +94,30 @@ func ListWrites(st *wire.PartitionState) Listing {
 func (l Listing) Read(r store.Reader, limit, maxEffort int) *wire.RecentWrites {
 	const effortEach = 50
 	writes, effort, bytesRead := l.writes.CloneVT(), 0, 0
-	anyFast := writes.AheadMs > latecopy.FastMs
+	anyFast := writes.AheadMs > latecopy.FastMs || l.denials.anyFast
 	wantsMore := func() bool { return effort <= maxEffort && (!writes.TooMany || anyFast && !writes.TooManyFast) }
-	for _, span := range l.spans {
+	add := func(fingerprint uint64, fast bool) {
+		if !writes.TooMany {
+			writes.Fingerprints = append(writes.Fingerprints, fingerprint)
+			writes.TooMany = len(writes.Fingerprints) > limit
+		}
+		if fast {
+			writes.Fast = append(writes.Fast, fingerprint)
+			writes.TooManyFast = len(writes.Fast) > limit
+		}
+	}
+	for i, span := range slices.Concat(l.spans, l.denials.spans) {
 		r.Scan(span, false, func(key, value []byte) bool {
 			effort, bytesRead = effort+effortEach+len(value)/bytesPerEffort, bytesRead+len(key)+len(value)
 			if limit == 0 || bytesRead > maxListingBytes {
 				writes.TooMany, writes.TooManyFast = true, anyFast
 				return false
 			}
-			_, name := splitRecordKey(key)
-			fingerprint := wire.Fingerprint(name)
-			if !writes.TooMany {
-				writes.Fingerprints = append(writes.Fingerprints, fingerprint)
-				writes.TooMany = len(writes.Fingerprints) > limit
-			}
-			if marked(value, fastMark) {
-				writes.Fast = append(writes.Fast, fingerprint)
-				writes.TooManyFast = len(writes.Fast) > limit
+			if i < len(l.spans) {
+				_, name := splitRecordKey(key)
+				add(wire.Fingerprint(name), marked(value, fastMark))
+			} else {
+				l.denials.read(key, value, add)
 			}
 			return wantsMore()
 		})
