@@ -1,12 +1,15 @@
 package dynamo
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
 )
 
 func sdkAttempt(count string) []string {
@@ -141,5 +144,55 @@ func TestEveryMisfitOfAFloodCanBeRejected(t *testing.T) {
 				t.Errorf("%s: got %d %s", write, got.status, got.body)
 			}
 		}
+	}
+}
+
+// D1130. The hot key's table sorts first, and so has the batch's first error.
+func TestABatchIsNotThrottledOnTheWordOfADeletedTable(t *testing.T) {
+	for name, c := range map[string]struct {
+		learns func(d *door, next *fakeTable)
+		want   func(answer)
+	}{
+		"the router learns of the next table": {
+			func(d *door, next *fakeTable) { d.tables["players"] = next },
+			func(a answer) { a.is(`{'UnprocessedItems':{'bags':[` + putSwordEntry + `]}}`) },
+		},
+		"it learns nothing": {
+			func(*door, *fakeTable) {},
+			func(a answer) { a.fails(503, "ServiceUnavailable", "being deleted or replaced") },
+		},
+		"there is no next table": {
+			func(d *door, _ *fakeTable) { delete(d.tables, "players") },
+			func(a answer) { a.fails(500, "InternalServerError", "ResourceNotFoundException") },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := openDoor(t)
+			d.with(func() { d.hot[hashOf("bob")] = true })
+			d.call("BatchWriteItem", twoTables, sdkAttempt("1")...).is(`{'UnprocessedItems':{'bags':[` + putSwordEntry + `]}}`)
+			d.with(func() {
+				next := d.tables["players"]
+				d.addTable(3, "players", nil)
+				d.tables["players"].deleted = true
+				d.forgotten = func(string) { c.learns(d, next) }
+			})
+			c.want(d.call("BatchWriteItem", twoTables, sdkAttempt("2")...))
+		})
+	}
+}
+
+func TestAWriteThatWasRejectedForAnEarlySignatureIsNeverStored(t *testing.T) {
+	if knownbug.Fails(t, "D1133", `a copy of the rejected write was stored`) {
+		return
+	}
+	d := openDoor(t)
+	var signed http.Header
+	d.skew, d.alter = time.Hour, func(r *http.Request) { signed = r.Header.Clone() }
+	d.call("PutItem", putAnn, sdkAttempt("1")...).fails(400, "InvalidSignatureException", "not yet current")
+
+	d.date.Hear(clock.Now(), clock.Now(), time.Now().Add(time.Hour).UnixMilli(), 0) // an hour passes
+	d.alter = func(r *http.Request) { r.Header = signed }
+	if d.call("PutItem", putAnn).status == http.StatusOK {
+		t.Error("a copy of the rejected write was stored")
 	}
 }
