@@ -28,6 +28,11 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1008](d1008-a-page-of-several-moments.md) | one page of an index had an item twice, or lacked it | fixed |
 | [D1009](d1009-a-closed-shard-takes-records.md) | a shard that was listed as closed took new records, which consumers at `LATEST` missed | fixed |
 | [D1010](d1010-an-old-record-without-its-successor.md) | `TRIM_HORIZON` gave an item's old record, and silently left out its later one | fixed |
+| [D1130](d1130-a-batch-is-throttled-on-a-deleted-tables-word.md) | a batch was throttled, though an earlier attempt had stored one of its items | fixed |
+| [D1131](d1131-a-throttled-write-is-stored-in-the-next-table.md) | a throttled write was stored in the next table of its name | fixed |
+| [D1132](d1132-a-mismatch-is-not-final.md) | a transaction that got a mismatch can commit later | **open** |
+| [D1133](d1133-an-early-signature-becomes-valid.md) | a write that was rejected for an early signature can be stored later | **open** |
+| [D1134](d1134-a-throttled-write-after-127-attempts.md) | from an SDK's 128th attempt on, a throttled write could be stored | fixed |
 | [D1260](d1260-denials-that-end-early.md) | a merge or a storm could end a denial early | fixed |
 | [D700](d700-a-reader-skips-records.md) | a stream's reader can skip records without an error | fixed |
 | [D711](d711-a-word-before-the-logs-are-read.md) | `trust-disks` could pass an old copy of the catalog in a process's first moments | fixed |

@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -181,5 +182,34 @@ func TestATokenInAnotherTableIsAnotherTransaction(t *testing.T) {
 		}
 		m.wantWelcome("order", slices.Concat(first, second), "MISMATCH")
 		m.wantWelcome("another", slices.Concat(first, second), "CANCELLED 100 100")
+	})
+}
+
+func TestATransactionThatGotAMismatchNeverCommits(t *testing.T) {
+	if knownbug.Fails(t, "D1132", `\[.*\]: got COMMITTED, want MISMATCH`) {
+		return
+	}
+	t.Run("its key is announced", func(t *testing.T) {
+		playMarket(t, 1000, func(m market) {
+			w, c, holdings := m.w, m.w.control, []holding{{"players", eventPrefix + "x"}}
+			table := c.named("players")
+			var claimed *wire.Reply // a claim is all that a refused transaction leaves
+			claim := wire.TokenClaim(&wire.Request{RequestId: []byte("order"), SignedMs: w.wallMs()}, wire.WriteDigest([]byte("another")))
+			caller{router: w.routers[0]}.send(table, claim, func(reply *wire.Reply) { claimed = reply })
+			m.until(func() bool { return claimed != nil })
+			m.welcome(w.routers[0], "order", holdings, func(reply *wire.Reply) {
+				var result wire.TransactionResult
+				if must(result.UnmarshalVT(reply.Body)); result.Status != wire.TransactionResult_MISMATCH {
+					t.Errorf("at first the answer is %v", reply)
+				}
+			})
+			w.runFor(requestTimeout)
+
+			table.event = wire.NewPreparation([][]byte{[]byte(eventPrefix)}, nil, 0, w.wallMs()+time.Hour.Milliseconds())
+			_, err := c.UpdateTable(c.now(), &wire.TableUpdate{Name: table.name, PreparedTable: table.id, Preparation: table.event})
+			must(err)
+			w.runFor(10 * time.Second)
+			m.wantWelcome("order", holdings, "MISMATCH")
+		})
 	})
 }

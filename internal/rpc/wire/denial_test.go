@@ -33,3 +33,14 @@ func TestAJoinedDenialIsExactlyAsStrictAsItsParts(t *testing.T) {
 		}
 	}
 }
+
+// D1134. A router reports every count from 127 on as 127.
+func TestAtTheHighestCountTheDateOrdersAttempts(t *testing.T) {
+	const highest = CountMayRestart - 1
+	d := DenialOf(NewAttempt(100, highest), 0)
+	for signed, want := range map[int64]Place{99: Earlier, 100: Tied, 101: Later} {
+		if got := d.Place(&Request{SignedMs: signed * 1000, Attempt: highest}, false); got != want {
+			t.Errorf("an attempt of second %d has place %d, want %d", signed, got, want)
+		}
+	}
+}
