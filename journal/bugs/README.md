@@ -104,6 +104,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1301](d1301-a-broken-answer-passes-for-the-file.md) | an import took an answer that broke off for the whole file | fixed |
 | [D1302](d1302-damaged-utf-16-is-imported.md) | damaged UTF-16 was imported without an error | fixed |
 | [D1303](d1303-a-false-map-deletes-the-true-leader.md) | a false map had control delete a partition's true replicas | fixed |
+| [D1360](d1360-an-index-omits-a-disputed-item.md) | a global index can still omit a disputed item | open |
 
 **Hangs, crashes, and majorities that don't serve**
 

@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/budget"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -218,5 +219,23 @@ func TestADisputeOutlastsASalvageButNotItsItemsLeaving(t *testing.T) {
 		}
 		expect(t, p.applyDisputes(logged), !left)
 		expect(t, DisputeAt(p.disk, Place(7, hashOf(key), key)) != nil, !left)
+	}
+}
+
+func TestAGlobalIndexMarksBothCopiesThatDifferOnlyInItsSortKey(t *testing.T) {
+	if knownbug.Fails(t, "D1360", `the index has 1 of the 2 marks`) {
+		return
+	}
+	ours, theirs, index, key := newTable().addFeed(), newTable(), newTable(), keyOf(1, 1)
+	ours.do(put(key, number("g", 5), number("n", 1)))
+	theirs.do(put(key, number("g", 5), number("n", 2)))
+	ours.disputeWith(theirs)
+	p, from := index.parts[0], ours.parts[0]
+	for _, r := range ReadRecords(from.disk, from.state.Desc, math.MaxUint64) {
+		part := &wire.FeedPart{Hash: hashOf(r.Key), Key: r.Key, Changes: []*wire.FeedChange{r.Change}}
+		p.apply(&wire.Command{Kind: &wire.Command_Entries{Entries: EvaluateEntries(p.disk, p.state.Desc, []*wire.FeedPart{part}, unlimited)}})
+	}
+	if marks := index.stored(store.Items); marks != 2 {
+		t.Errorf("the index has %v of the 2 marks", marks)
 	}
 }
