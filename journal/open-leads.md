@@ -13,7 +13,7 @@ Most are by reading. The fixes of the fixes (D1300 to D1303, H1300, H1301, S1301
 - D1123: a standby that is restored to a time is `stale`, so `promote` warns. It still opens a half-copied table. D1125 has no test. D1031 was mended in the runbook only.
 - D1240 brings D281 back: a failed set of 30,000 tables leaves as many backups, with no way to delete them together.
 - D1103: if no partition with a mark answers, a clone still inherits the original's whole past.
-- D1000: only routers refuse an overruled replica. A node that asks a transaction's anchor could hear one. A catalog from before the salvage could give routers the old route.
+- D1000: only routers refuse an overruled replica. A node that asks a transaction's anchor could hear one. After a salvage and a lost catalog, the two lost disks alone served stale strong reads until the other nodes returned.
 - `restore-all --at latest` of a lost cluster whose shipping had stalled succeeds at that old time, and keeps a newer set out.
 
 **Failed once, on a machine with five times its load**
@@ -30,6 +30,8 @@ Most are by reading. The fixes of the fixes (D1300 to D1303, H1300, H1301, S1301
 
 **Clocks, backups and exports**
 
+- With over half of the nodes unheard and not declared lost, a restore to a named time is refused, which 0.5 accepted. An export in a dispute of the clock can get a 500. `restore-all` can't restore a deleted table whose seconds are all refused.
+- The scripts of D1001, D1031, D1042, D1106 and D1202 can't pass as they were written. An independent check found D1001's replacement as strict, and D1031's weaker. In a clone, deleting a failed set's finished backups spoils the original's set.
 - A laptop's sleep leaves `dev`'s clock late until `trust-clocks`. A disputed clock has no metric of its own. The simulation gives every node the true clock, so it never reaches a guess or a lead.
 - Below level 6, a deletion still waits only 5 s. While control is elected with the store down, even a table without a first copy waits.
 - The audit of the store looks for bases, and not for files of changes, and takes five days for 30,000 tables. Links of 0.5 have no spare. `status --check` passes with the store unmounted, if nothing uses it.
@@ -40,6 +42,7 @@ Most are by reading. The fixes of the fixes (D1300 to D1303, H1300, H1301, S1301
 **Elsewhere**
 
 - A large answer other than a batch claims its room after the read, so a refused one may have cost units. A router that reaches neither control nor any node leaves the load balancer, even if all do.
+- `dev` kills a router 15 s after SIGTERM, which can cut an answer short. Slow readers of pages can still fill the room that batches leave.
 - Restarts keep a stream's records beyond a quarter more than the retention. Past 12 reshapes and a leap of hours, `TRIM_HORIZON` could skip young rows. The simulation's check of readers now lets them skip expired rows.
 - The property test of denials sends lone writes: no transactions, batches or routers. A token's claim is given up after 250 ms, which is less than a failover after a pause.
 - A cutover can't check its right to `UpdateTable` at DynamoDB beforehand. A killed follower leaves `ready`, and `promote` doesn't warn while an index is made again. A second child shard that is listed late, and 300 tables, were not tried.

@@ -261,9 +261,12 @@ func TestTLS(t *testing.T) {
 
 // H1000.
 func TestANewSecretUnderAKnownIDIsNotRejected(t *testing.T) {
-	d := openDoor(t)
-	next := d.KnownKey([]byte("root")).CloneVT()
-	next.Secret, d.signer = "next", sigv4.NewSigner("root", "next")
-	d.awaitKey = func(id string) { d.with(func() { d.keys[id] = next }) }
+	d := openDoorWith(t, Config{}, func(s *Server) {
+		f := s.backend.(*fakeCluster)
+		f.awaitKey = func(id string) {
+			f.with(func() { f.keys[id] = &wire.AccessKey{Id: id, Secret: "next", Tables: []string{"*"}, Read: true} })
+		}
+	})
+	d.signer = sigv4.NewSigner("root", "next")
 	d.call("GetItem", getAnn).is(`{}`)
 }
