@@ -44,6 +44,7 @@ Most are by reading. The fixes of the fixes (D1300 to D1303, H1300, H1301, S1301
 - A large answer other than a batch claims its room after the read, so a refused one may have cost units. A router that reaches neither control nor any node leaves the load balancer, even if all do.
 - `dev` kills a router 15 s after SIGTERM, which can cut an answer short. Slow readers of pages can still fill the room that batches leave.
 - Restarts keep a stream's records beyond a quarter more than the retention. Past 12 reshapes and a leap of hours, `TRIM_HORIZON` could skip young rows. The simulation's check of readers now lets them skip expired rows.
+- D1131: a held attempt still passes if it is dated over 2 s after every throttled one, and a restored table has no denials. `refuseUnlessSeen` throttles unchecked when the router rejects the key or the ID.
 - The property test of denials sends lone writes: no transactions, batches or routers. A token's claim is given up after 250 ms, which is less than a failover after a pause.
 - A cutover can't check its right to `UpdateTable` at DynamoDB beforehand. A killed follower leaves `ready`, and `promote` doesn't warn while an index is made again. A second child shard that is listed late, and 300 tables, were not tried.
 - `found --nodes N` with too small an N can still found a second cluster. With an empty catalog, the first node to report decides which founding is recovered.
