@@ -2,6 +2,7 @@ package terminal
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -55,5 +56,24 @@ func TestARestoreNamesATableThatWasDeletedBeforeItsTurnInTheSet(t *testing.T) {
 	})
 	if !strings.Contains(said, "could not be restored: gold") {
 		t.Error(said)
+	}
+}
+
+// H1242.
+func TestTimelinesAreListedThroughARouterThatKnowsNoSourceCluster(t *testing.T) {
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "SourceCluster") {
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprint(w, `{"__type": "com.amazon.coral.validate#ValidationException", "message": "Heatsink does not support the parameter SourceCluster"}`)
+			return
+		}
+		fmt.Fprint(w, `{"Timelines": [{"TableName": "players", "Cluster": "lost"}]}`)
+	}))
+	defer router.Close()
+	access := Access{client: client.New([]string{router.URL}, "id", "secret")}
+	for _, cluster := range []string{"", "lost"} {
+		if all, err := access.allTimelines(t.Context(), cluster); err != nil || len(all) != 1 {
+			t.Errorf("for cluster %q: %v, %v", cluster, all, err)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package terminal
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"heatsink/internal/cli/client"
@@ -69,6 +70,9 @@ func (a *Access) allTimelines(ctx context.Context, cluster string) (all []timeli
 	for after := ""; ; after = all[len(all)-1].TableName {
 		var page timelinePage
 		err := a.client.Insist(ctx, client.Operator+"ListTimelines", object{"After": after, "SourceCluster": cluster}, &page)
+		if client.IsType(err, "ValidationException") && strings.Contains(err.Error(), "does not support the parameter SourceCluster") { // the router is of release 0.5
+			err = a.client.Insist(ctx, client.Operator+"ListTimelines", object{"After": after}, &page)
+		}
 		if all = append(all, page.Timelines...); err != nil || !page.More {
 			return all, a.advise(err)
 		}
