@@ -152,7 +152,8 @@ func sourceOf(all []timeline, at second, present []string) (found restoreSource,
 }
 
 // latestOfAll returns the latest second that every table has reached which is still being shipped. If none is, it goes by the last table of each name,
-// provided that those were shipped until they were deleted. Otherwise they went on without a history, and a backup may be far newer.
+// provided that those are this cluster's, and were shipped until they were deleted. Otherwise a name may have gone on without a history,
+// and a backup may be far newer.
 func latestOfAll(timelines []timeline) (second, error) {
 	last := map[string]timeline{}
 	for _, t := range timelines {
@@ -167,6 +168,10 @@ func latestOfAll(timelines []timeline) (second, error) {
 	if i := slices.IndexFunc(deciding, func(t timeline) bool { return t.TurnedOff || t.Ended && t.GoneAfter-t.latest() > latestSpreadS }); i >= 0 {
 		return 0, fmt.Errorf("no table still has recovery, and %s outlived its history, as when recovery is turned off. Restore a backup set if one is newer, or else give --at %v",
 			harmless(deciding[i].TableName), deciding[i].latest())
+	}
+	if t := deciding[0]; t.Ended && !t.Own {
+		return 0, fmt.Errorf("every such table of cluster %s that had recovery was deleted, and others may have taken their names. Restore a backup set if one is newer, or else give --at %v",
+			t.Cluster, newestOf(deciding))
 	}
 	slowest := slices.MinFunc(deciding, func(a, b timeline) int { return cmp.Compare(a.latest(), b.latest()) })
 	if newest := newestOf(deciding); newest-slowest.latest() > latestSpreadS {

@@ -60,6 +60,9 @@ func TestRestoreAllTakesOneClustersTablesAsTheyWereAtOneSecond(t *testing.T) {
 		{latest, []timeline{off}, "old outlived its history"},
 		{latest, []timeline{off, ended(table("early", "ours", 100, 150))}, "old outlived its history"},
 		{latest, []timeline{deletedMuchLater}, "old outlived its history"},
+		// D1245: a table without recovery may have taken the name.
+		{latest, []timeline{ended(lost)}, "of cluster lost that had recovery was deleted"},
+		{300, []timeline{ended(lost)}, "300 lost [players] lacking []"},
 		{latest, []timeline{{TableName: "players", Cluster: "ours", Own: true}, staging}, "no time can be restored yet"},
 		{150, []timeline{players, guilds, old, staging}, "150 ours [old players] lacking []"},
 		{495, []timeline{players, guilds, old}, "495 ours [players] lacking [guilds]"},
