@@ -560,6 +560,11 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D1023](d1023-latest-restores-an-ended-history.md) | `--at latest` restored a history that had been turned off, and so kept a newer set out | fixed |
 | [D1024](d1024-from-cluster-restores-the-copys-own-table.md) | in a clone, `--from-cluster ORIGINAL` restored the clone's own items | fixed |
 | [D1025](d1025-freeing-an-old-id-breaks-the-live-history.md) | freeing the files of an ID from before a power cut destroyed the live history, unnoticed | fixed |
+| [H1242](h1242-restore-all-fails-through-a-0.5-router.md) | `restore-all --at` always failed through a router of 0.5 | fixed |
+| [D1243](d1243-the-list-of-clusters-hides-a-needed-id.md) | `backups --clusters` succeeded with other clusters left out, so needed files seemed free to delete | fixed |
+| [D1244](d1244-a-clone-hides-the-lost-cluster.md) | snapshots that are started after a loss hide the lost cluster, and `--at latest` restores their old items | open |
+| [D1245](d1245-latest-restores-a-deleted-tables-past.md) | `--at latest` restored a deleted table's past under a live table's name, and kept a newer set out | fixed |
+| [D1246](d1246-a-deleted-table-comes-back-from-another-cluster.md) | a deleted table that had no recovery is restored from another cluster's | open |
 | [D1026](d1026-a-token-returns-another-clusters-export.md) | a `ClientToken` returned another cluster's export or import, and nothing was done | fixed |
 | [D1240](d1240-a-copy-deletes-the-originals-backup.md) | deleting a `FAILED` backup in a copy of a cluster deleted the original's | fixed |
 | [D1241](d1241-a-restore-of-nothing-succeeds.md) | `restore-all` of an empty set succeeded | fixed |

@@ -47,7 +47,8 @@ func (c *Backups) listClusters(ctx context.Context) error {
 	if err := c.call(ctx, client.Operator+"ListTimelines", object{}, &list); err != nil {
 		return err
 	} else if len(list.Clusters) == 0 && len(list.Timelines) > 0 {
-		return errors.New(`control or a router is of release 0.5, which can't list clusters. "heatsink backups TABLE" shows their IDs`)
+		return errors.New(`the clusters can't all be listed, so delete no files. Either the elected control process has lost the store's mount, ` +
+			`or some cluster's manifests are all damaged, or control or a router is of release 0.5. "heatsink backups TABLE" shows the IDs that are known`)
 	}
 	return c.show(object{"Clusters": list.Clusters}, func(p *page) {
 		p.line("CLUSTER\tTABLES\tRESTORABLE TO\tALSO NEEDS THE FILES OF")

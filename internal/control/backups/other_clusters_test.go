@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/backup/shipped"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -188,5 +189,73 @@ func TestAFoundingKeepsItsPastWhileTheStoreRefusesWrites(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+// D1243.
+func TestNoClusterIsListedUnlessAllCanBe(t *testing.T) {
+	for _, trouble := range []string{"damage", "no mount"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newShippingCluster(t)
+			c.shipping(time.Minute, func(s *Shipper) {
+				time.Sleep(5*time.Minute + time.Second)
+				if trouble == "damage" {
+					c.check(c.bucket.Put(t.Context(), "history/manifests/0000000000000007-000000000001", []byte("junk")))
+				} else {
+					files, err := c.bucket.List(t.Context(), "history/manifests")
+					c.check(err)
+					for _, name := range append(slices.Collect(maps.Keys(files)), "USED") {
+						c.check(c.bucket.Delete(t.Context(), name))
+					}
+				}
+				list, err := s.m.Pasts.ListTimelines(t.Context(), new(wire.TimelinesRequest))
+				if err != nil || len(list.Timelines) != 1 || len(list.Clusters) > 0 {
+					t.Errorf("with %s, the list is %v, %v", trouble, list, err)
+				}
+			})
+		})
+	}
+}
+
+func TestACopyThatStartsAfterTheOriginalIsLostDoesNotHideIt(t *testing.T) {
+	if knownbug.Fails(t, "D1244", `the original is not among the store's clusters`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		var copied *wire.ShippingManifest
+		c.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5*time.Minute + time.Second)
+			copied = s.Manifest()
+		})
+		clone := c.refounded()
+		clone.agent.marks = []*wire.ShippingState_Mark{{Line: copied.Line, Round: copied.Round, ClockUs: shipped.OpenWindow(copied.Tables[0]).ToUs}}
+		c.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
+		clone.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
+		heads, err := c.agent.store.Heads(t.Context())
+		c.check(err)
+		if !slices.ContainsFunc(heads, func(m *wire.ShippingManifest) bool { return m.Line == copied.Line }) {
+			t.Error("the original is not among the store's clusters")
+		}
+	})
+}
+
+func TestADeletedTableWithoutRecoveryIsNotRestoredFromAnotherCluster(t *testing.T) {
+	if knownbug.Fails(t, "D1246", `it was found in another cluster`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		staging, production := newShippingCluster(t), shippingCluster{cluster: newCluster(t)}
+		production.store, production.agent = staging.store, &shippingAgent{store: staging.agent.store, clocks: newAgentClocks(1)}
+		production.agents = production.agent
+		staging.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
+		at := time.Now().Unix() - 120
+		production.shipping(time.Minute, func(s *Shipper) {
+			production.delete(s)
+			time.Sleep(time.Minute)
+			if _, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", AtS: at}); err == nil {
+				t.Error("it was found in another cluster")
+			}
+		})
 	})
 }

@@ -40,7 +40,7 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 	if err != nil {
 		return nil, err
 	}
-	pasts := []*past{own}
+	pasts, whole := []*past{own}, true
 	switch {
 	case request.OnlyOwn, request.Line != 0 && request.Line == own.manifest.GetLine():
 	case request.Line != 0:
@@ -50,15 +50,21 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 		var others []*past
 		if others, err = ps.others(ctx, own, 0); err == nil {
 			pasts = append(pasts, others...)
+			if len(others) == 0 && own.manifest != nil { // as it also seems in a folder that isn't mounted
+				err = ps.m.checkMounted(ctx)
+				if err != nil && len(own.byName) > 0 {
+					err, whole = nil, false
+				}
+			}
 		} else if errors.Is(err, archive.ErrDamaged) && slices.ContainsFunc(own.manifest.GetTables(), isLive) {
-			err = nil
+			err, whole = nil, false
 		}
 	}
 	if err != nil {
 		return nil, storeFailure(err)
 	}
 	for _, p := range pasts {
-		if p.manifest != nil && !request.OnlyOwn {
+		if p.manifest != nil && !request.OnlyOwn && whole { // all or none, since operators delete the files of an ID that isn't listed
 			list.Clusters = append(list.Clusters, p.summary())
 		}
 	}
