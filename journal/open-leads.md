@@ -4,7 +4,7 @@ None has been repeated with a control, or each is a gap in what was tried. So no
 
 ## Left by the fixes of 0.6
 
-Most are by reading. The fixes of the fixes (D1300 to D1303, H1300, H1301, S1301, D1201 and up, D1130, D1131, and those of D1320's group), and those of D1011, D1045 to D1047, H1008 and H1029 to H1033, have had no independent check.
+Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130, D1131, and those from 1201, 1220, 1242 and 1320 on), and those of D1011, D1045 to D1047, H1008 and H1029 to H1033, have had no independent check.
 
 **Fixed only in part**
 
@@ -46,6 +46,7 @@ Most are by reading. The fixes of the fixes (D1300 to D1303, H1300, H1301, S1301
 - Restarts keep a stream's records beyond a quarter more than the retention. Past 12 reshapes and a leap of hours, `TRIM_HORIZON` could skip young rows. The simulation's check of readers now lets them skip expired rows.
 - D1131: a held attempt still passes if it is dated over 2 s after every throttled one, and a restored table has no denials. `refuseUnlessSeen` throttles unchecked when the router rejects the key or the ID.
 - The property test of denials sends lone writes: no transactions, batches or routers. A token's claim is given up after 250 ms, which is less than a failover after a pause.
+- A plain import into a cluster of 0.5 still applied a UUIDv7 twice, once (D1121).
 - A cutover can't check its right to `UpdateTable` at DynamoDB beforehand. A killed follower leaves `ready`, and `promote` doesn't warn while an index is made again. A second child shard that is listed late, and 300 tables, were not tried.
 - `found --nodes N` with too small an N can still found a second cluster. With an empty catalog, the first node to report decides which founding is recovered.
 - D1011 marks no dispute from before level 6, and none in an index that is made meanwhile. A first copy that hangs without failing pages nobody.

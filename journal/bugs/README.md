@@ -105,6 +105,8 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1302](d1302-damaged-utf-16-is-imported.md) | damaged UTF-16 was imported without an error | fixed |
 | [D1303](d1303-a-false-map-deletes-the-true-leader.md) | a false map had control delete a partition's true replicas | fixed |
 | [D1360](d1360-an-index-omits-a-disputed-item.md) | a global index can still omit a disputed item | open |
+| [D1304](d1304-a-backup-hides-a-bare-mount-point.md) | a backup in a bare mount point let a waiting deletion go | fixed |
+| [D1305](d1305-empty-folders-end-a-deletion.md) | two nodes that started on empty folders let a waiting deletion go | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
 
@@ -171,6 +173,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [H1103](h1103-an-export-cant-be-imported.md) | an export with one unusual item couldn't be imported | fixed |
 | [H1300](h1300-full-disks-block-a-deletion.md) | on exhausted disks, a table with recovery could not be deleted | fixed |
 | [H1301](h1301-a-lost-partition-blocks-a-deletion.md) | a table with recovery and a lost partition could not be deleted | fixed |
+| [H1341](h1341-a-backfill-stops-a-standby.md) | a standby stopped if it had to delete an index during another one's backfill | fixed |
 
 **Security**
 

@@ -4,6 +4,6 @@
 
 **Cause.** The table waited for every partition to log that it was closed.
 
-**Fix.** It is let go once a partition is beyond repair. No later time could become restorable anyway, since that takes every partition.
+**Fix.** It is let go once a partition is beyond repair [by an operator's word](d1305-empty-folders-end-a-deletion.md). No later time could become restorable anyway, since that takes every partition.
 
 **Test.** `TestADeletionDoesNotWaitForTheHistoryOfALostPartition`.

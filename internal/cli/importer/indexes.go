@@ -66,7 +66,7 @@ func dropIndex(ctx context.Context, c *claim, table, name string) error {
 		found, err := awaitActive(ctx, c.to, table)
 		if g := found.globalIndex(name); err != nil || g == nil || g.IndexStatus == "DELETING" {
 			return err
-		} else if failure != nil && !client.IsType(failure, "ResourceInUseException") {
+		} else if failure != nil && !client.IsType(failure, "ResourceInUseException") && !client.IsType(failure, "LimitExceededException") { // as while another index is being made
 			return fmt.Errorf("deleting the index %q: %w", name, failure)
 		} else if err := c.check(ctx, time.Now()); err != nil {
 			return err

@@ -77,3 +77,13 @@ func TestTimelinesAreListedThroughARouterThatKnowsNoSourceCluster(t *testing.T) 
 		}
 	}
 }
+
+func TestARestoreThatFailsDoesNotCountEarlierCopiesEither(t *testing.T) {
+	said := restoreAllWith(t, RestoreAll{Set: "set"}, map[string]string{
+		"DescribeBackupSet": `{"Set": {"SetId": "set", "Status": "AVAILABLE"}, "Members": [{"TableName": "gold", "BackupArn": "arn", "Outcome": "SAVED"}, {"TableName": "lost", "Outcome": "GONE"}]}`,
+		"DescribeTable":     `{"Table": {"TableStatus": "ACTIVE", "RestoreSummary": {"SourceBackupArn": "arn", "WithSettings": true}}}`,
+	})
+	if !strings.Contains(said, "error: 0 tables have been restored") {
+		t.Error(said)
+	}
+}

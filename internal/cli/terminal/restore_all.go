@@ -152,14 +152,18 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 			return ctx.Err()
 		})
 	}
-	if restores.Wait() != nil {
+	interrupted := restores.Wait() != nil
+	if slices.Sort(tally.earlier); len(tally.earlier) > 0 && (interrupted || len(tally.failed) > 0) {
+		fmt.Fprintf(os.Stderr, "These had been restored earlier, and have been left as they are, with any later writes: %s.\n", someOf(tally.earlier))
+	}
+	if interrupted {
 		return fmt.Errorf("interrupted after %d of %d tables. %s goes on with the others", tally.done, tally.all, plan.again)
 	}
 	if slices.Sort(tally.failed); len(tally.failed) > 0 {
-		return fmt.Errorf("%d tables have been restored, and these have not: %s.\nThe reasons are above. %s tries them again", tally.done, someOf(tally.failed), plan.again)
+		return fmt.Errorf("%d tables have been restored, and these have not: %s.\nThe reasons are above. %s tries them again", tally.done-len(tally.earlier), someOf(tally.failed), plan.again)
 	}
 	plan.answer["Tables"] = tally.done
-	if slices.Sort(tally.earlier); len(tally.earlier) > 0 {
+	if len(tally.earlier) > 0 {
 		plan.answer["RestoredEarlier"] = tally.earlier
 		return c.say(plan.answer, "Restored %s %s. These had been restored earlier, and have been left as they are, with any later writes: %s. For fresh copies, give another --suffix.",
 			english.Plural(tally.done-len(tally.earlier), "table", ""), plan.source, someOf(tally.earlier))

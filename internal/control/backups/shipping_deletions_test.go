@@ -113,17 +113,22 @@ func TestADeletionNeedNotWaitForAStoreThatIsDown(t *testing.T) {
 	}
 }
 
-// D1300.
+// D1300 and D1304.
 func TestNoLineBeginsInABareMountPointThoughTheCatalogHasForgottenTheStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newShippingCluster(t)
-		c.agent.marks = []*wire.ShippingState_Mark{{Line: 7, Round: 1}}
-		c.shipping(time.Minute, func(s *Shipper) {
-			c.delete(s)
-			time.Sleep(10 * minute)
-			if heldUp := strings.Join(s.HeldUp(), "\n"); !c.waits(s) || !strings.Contains(heldUp, "Is it mounted") {
-				t.Errorf("the deletion must wait. It says %q", heldUp)
+	for _, hasABackup := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newShippingCluster(t)
+			c.agent.marks = []*wire.ShippingState_Mark{{Line: 7, Round: 1}}
+			if hasABackup {
+				c.check(c.store.MarkUsed(t.Context()))
 			}
+			c.shipping(time.Minute, func(s *Shipper) {
+				c.delete(s)
+				time.Sleep(10 * minute)
+				if heldUp := strings.Join(s.HeldUp(), "\n"); !c.waits(s) || !strings.Contains(heldUp, "Is it mounted") {
+					t.Errorf("the deletion must wait. It says %q", heldUp)
+				}
+			})
 		})
-	})
+	}
 }

@@ -116,6 +116,8 @@ func (s *Shipper) inherit(ctx context.Context, ancestor *wire.ShippingManifest, 
 	if ancestor == nil && len(lines) > 0 { // a catalog that was lost doesn't know that the store has been used, but the partitions do
 		if err := s.m.checkUsed(ctx, ""); err != nil {
 			return nil, err
+		} else if len(s.deletions) > 0 { // a backup may have marked a bare mount point as used, and a new line would let them go
+			return nil, errors.New("the store lacks the history that the partitions have been shipped to. Is it mounted on the elected control process's machine?")
 		}
 	}
 	if ancestor = shipped.Shared(ancestor, marks); len(lines) > 0 {

@@ -415,13 +415,20 @@ func (ns *nodeSet) gone(m *wire.Member) bool {
 
 // beyondRepair reports whether a majority of the partition's disks are gone for good, or of either half's in a joint configuration.
 // It can then take no write, and must not keep its table from being deleted.
-func (ns *nodeSet) beyondRepair(desc *wire.Descriptor) bool {
+func (ns *nodeSet) beyondRepair(desc *wire.Descriptor) bool { return lacksMajority(desc, ns.gone) }
+
+// declaredBeyondRepair goes only by an operator's word. A node that has started on an empty folder may yet get its disk back.
+func (ns *nodeSet) declaredBeyondRepair(desc *wire.Descriptor) bool {
+	return lacksMajority(desc, func(m *wire.Member) bool { return slices.Contains(ns.lost, m.Store) })
+}
+
+func lacksMajority(desc *wire.Descriptor, isGone func(*wire.Member) bool) bool {
 	lostWithout := func(absent wire.Member_Role) bool {
 		voters, gone := 0, 0
 		for _, m := range desc.Members {
 			if m.Votes() && m.Role != absent {
 				voters++
-				if ns.gone(m) {
+				if isGone(m) {
 					gone++
 				}
 			}

@@ -67,3 +67,17 @@ func TestADeletionDoesNotWaitForTheHistoryOfALostPartition(t *testing.T) {
 		t.Error("it has not been deleted")
 	}
 }
+
+// D1305.
+func TestADeletionWaitsForDisksThatOnlySeemEmpty(t *testing.T) {
+	w := newWorld(t, 3)
+	id := w.recoveringTable()
+	w.must(w.DeleteTable(w.clock, w.call(), "players"))
+	w.run(time.Second)
+	for _, h := range w.hosts[1:] {
+		h.id = &wire.Identity{Address: h.id.Address, Store: h.id.Store + 100, Boot: h.id.Boot + 100}
+	}
+	if w.run(time.Minute); w.tables.deleted(id) || !w.tables.byID[id].Table.Closing {
+		t.Error("it has been let go, though nobody has declared them lost")
+	}
+}

@@ -191,7 +191,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 // historyIsOver reports whether some partition of a closing table will never be shipped again, so that no later time can become restorable.
 func (l *lifecycle) historyIsOver(t *table) bool {
 	for p := range t.all() {
-		if p.deleted || p.dropped || l.nodes.beyondRepair(p.route.Desc) {
+		if p.deleted || p.dropped || l.nodes.declaredBeyondRepair(p.route.Desc) {
 			return true
 		}
 	}
