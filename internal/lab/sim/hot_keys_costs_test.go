@@ -4,9 +4,11 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -72,4 +74,46 @@ func TestAnAnnouncedKeysTransactionsGetNoBystanderRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+// storePlayers gives each of so many players an item of so many KB, at half of a budget.
+func (m market) storePlayers(count, kb, budget int) {
+	w, players, length := m.w, m.w.control.named("players"), time.Duration(2*count*kb)*second/time.Duration(budget)
+	puts := m.over(length, count, func(b *tab, r *router, i int) {
+		key := player("a", i).key
+		body, err := (&wire.Write{Kind: wire.Write_PUT, Item: with(with(nil, "pk", item.String(key)), "x", item.String(strings.Repeat("x", 1000*kb)))}).MarshalVT()
+		must(err)
+		put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(key), Hash: hashOf(players, key), Body: body, Units: uint32(kb), RequestId: fmt.Append(nil, w.id()), SignedMs: w.wallMs()}
+		caller{router: r}.send(players, put, b.answer(w))
+	})
+	w.runFor(length + idleBefore)
+	m.wantAllDone("puts", puts, count)
+}
+
+// updateStoredPlayers has transactions each add to an announced key of the home table, and to some stored players.
+// It returns the share of the players' budget that those were served.
+func (m market) updateStoredPlayers(home string, budget, perSecond, items, kb int) float64 {
+	const seconds, sets = 20, 100
+	m.storePlayers(sets*items, kb, budget)
+	announceCups(m.w, m.w.control.named(home))
+	results := m.over(seconds*second, perSecond*seconds, func(b *tab, r *router, i int) {
+		holdings := []holding{{home, fmt.Sprint("cup", i)}}
+		for n := range items {
+			holdings = append(holdings, player("a", i%sets*items+n))
+		}
+		m.pay(b, r, holdings...)
+	})
+	m.w.runFor(seconds*second + requestTimeout)
+	share := float64(results.outcomes["DONE"]*items*kb*wire.TransactionPrice) / float64(budget*seconds)
+	m.t.Logf("%.0f%% of the budget: %v", 100*share, results)
+	return share
+}
+
+// F1220. An update's request doesn't show its price, so what was paid before a quote doesn't cover it.
+func TestAnAnnouncedKeysTransactionsKeepToTheBudget(t *testing.T) {
+	playMarket(t, 200, func(m market) {
+		if share := m.updateStoredPlayers("pools", 200, 20, 1, 40); share > 1.1 || share == 0 {
+			t.Errorf("they were served %.0f%% of the budget", 100*share)
+		}
+	})
 }

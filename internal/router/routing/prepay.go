@@ -42,7 +42,8 @@ func quote(t *transaction) {
 	t.each(t.parts, t.deadline-lastAttempt, ask, func(replies []*wire.Reply) {
 		for i, reply := range replies {
 			for _, quoted := range resultIn(reply).GetParts() {
-				t.parts[i].quote = quoted.Units
+				p := t.parts[i]
+				p.prepaid, p.quote = p.prepaid && quoted.Units <= p.leastPrice(), quoted.Units // payForPartners may have paid the lower price
 			}
 		}
 		addUpPrices(t.parts)
