@@ -117,3 +117,12 @@ func TestAnAnnouncedKeysTransactionsKeepToTheBudget(t *testing.T) {
 		}
 	})
 }
+
+// F1221. Payments at the requests' prices would let in three times as many as fit, and leave little for the rest of any one's price.
+func TestAnAnnouncedKeysUpdatesOfStoredItemsGetTheSpareBudget(t *testing.T) {
+	playMarketIn(t, *first, Cluster{Nodes: 3, Routers: 1, Ceiling: 10_000}, 250, func(m market) {
+		if share := m.updateStoredPlayers("players", 250, 200, 3, 3); share < 0.75 || share > 1.1 {
+			t.Errorf("they were served %.0f%% of the budget", 100*share)
+		}
+	})
+}

@@ -159,6 +159,9 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 	result := resultIn(reply)
 	a.hear(result)
 	a.afterUs = max(a.afterUs, reply.TimestampUs)
+	for _, priced := range result.GetParts() {
+		a.notePrice(p, priced.Units)
+	}
 	switch status := result.GetStatus(); {
 	case result == nil:
 		if reply.Status == wire.Reply_UNKNOWN {

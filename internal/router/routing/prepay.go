@@ -31,23 +31,30 @@ func priceOf(parts []*part) (total uint32) {
 }
 
 // quote asks for every item's true price, which depends on what is stored, and begins the transaction again.
-// An item that gets no answer keeps its least price, and pays the rest by itself.
 func quote(t *transaction) {
 	t.mayQuote = false
+	t.askPrices(t.parts, func() {
+		addUpPrices(t.parts)
+		t.begin()
+	})
+}
+
+// askPrices has the parts quoted. One that gets no answer keeps its least price, and pays the rest by itself.
+func (t *transaction) askPrices(parts []*part, then func()) {
 	ask := func(p *part) *wire.Request {
 		req := t.request(p, wire.Request_WRITE, &wire.Step{Role: wire.Step_QUOTE, Reads: !t.writes, Digest: t.digest, OtherDigest: t.otherDigest})
 		req.Units, req.Step.TablePrice, req.PageStep, req.PageAgeNs = 1, 0, wire.PageStep_LATER_READ, int64(t.r.now-t.arrived)
 		return req
 	}
-	t.each(t.parts, t.deadline-lastAttempt, ask, func(replies []*wire.Reply) {
+	t.each(parts, t.deadline-lastAttempt, ask, func(replies []*wire.Reply) {
 		for i, reply := range replies {
 			for _, quoted := range resultIn(reply).GetParts() {
-				p := t.parts[i]
+				p := parts[i]
+				t.notePrice(p, quoted.Units)
 				p.prepaid, p.quote = p.prepaid && quoted.Units <= p.leastPrice(), quoted.Units // payForPartners may have paid the lower price
 			}
 		}
-		addUpPrices(t.parts)
-		t.begin()
+		then()
 	})
 }
 
@@ -94,9 +101,17 @@ func (t *transaction) payment(p *part, units uint32) *wire.Request {
 
 // payForPartners has a hot key's transaction pay at once for its cold items in a table that is short of tokens, and then carries on preparing.
 // They get only what ordinary keys leave. One by one, many transactions would each get a part of that, and hold their locks while they waited for the rest.
+// So would they if each paid only a part of its price. Where that is likely they are quoted first, which elsewhere would only slow bystanders.
 func (a *attempt) payForPartners() {
 	table := a.cold[slices.IndexFunc(a.cold, a.short)].table
 	partners := slices.DeleteFunc(slices.Clone(a.cold), func(p *part) bool { return p.table != table || p.prepaid })
+	if unquoted := slices.DeleteFunc(slices.Clone(partners), func(p *part) bool { return p.quote > 0 }); a.mayQuote && a.r.now < table.dearUntil && len(unquoted) > 0 {
+		for _, p := range unquoted {
+			p.quote = p.leastPrice() // so that it is asked only once
+		}
+		a.askPrices(unquoted, a.prepare)
+		return
+	}
 	payer := partners[a.r.random.IntN(len(partners))]
 	req := a.payment(payer, priceOf(partners))
 	req.Step.OfHotKey, req.Step.Begun = true, a.reservation.part != nil && a.reservation.part.table == table
@@ -112,4 +127,11 @@ func (a *attempt) payForPartners() {
 		}
 		a.prepare()
 	})
+}
+
+// notePrice remembers for a while that a table's items can cost more than their requests show.
+func (t *transaction) notePrice(p *part, units uint32) {
+	if units > wire.TransactionPrice*max(1, p.req.Units) {
+		p.table.dearUntil = t.r.now + crowdLife
+	}
 }

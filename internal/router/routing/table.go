@@ -30,6 +30,7 @@ type Table struct {
 	flights    flights
 	dropped    atomic.Bool
 	shortUntil time.Duration // transactions' steps have lately waited for its tokens, or got none
+	dearUntil  time.Duration // a transaction's item has lately cost more than its request showed
 	epoch      uint64        // of transactions: the latest that any of its partitions has told of
 	cuts       knownCuts
 
