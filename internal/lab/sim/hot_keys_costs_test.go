@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -124,5 +125,47 @@ func TestAnAnnouncedKeysUpdatesOfStoredItemsGetTheSpareBudget(t *testing.T) {
 		if share := m.updateStoredPlayers("players", 250, 200, 3, 3); share < 0.75 || share > 1.1 {
 			t.Errorf("they were served %.0f%% of the budget", 100*share)
 		}
+	})
+}
+
+// The table is far from its own limits, so it takes the cup for a steady key. If that is announced, others' entries are 0.1 s behind.
+func TestAnUnannouncedKeyThatFeedsManyIndexKeysHoldsUpNoOtherWriter(t *testing.T) {
+	if knownbug.Fails(t, "F1222", `want all served, and 0.99 of them at most|(cold|entrant): \d+ sent`) {
+		return
+	}
+	got := playLeague(t, 3000, 50, 60*second, func(l *league) {
+		w, cups := l.w, &writers{}
+		l.play("cold", 42, 1_000_000, 1_000_000)
+		l.writers["entrant"] = cups
+		w.every(w.around(50*ms), func() bool {
+			cups.sent++
+			l.send("cup", &wire.Write{Item: l.player("cup", fmt.Sprint("entrant-", cups.sent), 1)}, func(r *wire.Reply) {
+				if r.Status == wire.Reply_DONE {
+					cups.served++
+				}
+			})
+			return !w.clients.stopped
+		})
+	})
+	wantServed(t, got["cold"], 0.99, 250*ms)
+}
+
+// Each burst is 1.2 s of the budget, and nobody else wants any.
+func TestAPassingBurstOfAnAnnouncedKeysTransactionsIsServed(t *testing.T) {
+	if knownbug.Fails(t, "F1223", `want all \d+ results done`) {
+		return
+	}
+	playMarket(t, 200, func(m market) {
+		const bursts, each = 5, 30
+		announceCups(m.w, m.w.control.named("pools"))
+		results := new(tab)
+		for burst := range bursts {
+			m.over(10*ms, each, func(_ *tab, r *router, i int) {
+				n := burst*each + i
+				m.pay(results, r, holding{"pools", fmt.Sprint("cup", n)}, player("a", n), player("b", n), player("c", n), player("d", n))
+			})
+			m.w.runFor(3300 * ms)
+		}
+		m.wantAllDone("results", results, bursts*each)
 	})
 }
