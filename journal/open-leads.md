@@ -25,6 +25,7 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 
 - The scorecard's totals are unchanged, and no special case of `admission` could be deleted. It can play no index or transaction, and draws no shapes from seeds. None of the older breaches was tried.
 - A slow crowd with no hot key still gets an index's other writers refused, and still vetoes splits. A burst of two writes for each player still loses seats behind a full pool.
+- After the fix of F1221, overloaded hot transactions on stored items got 139 of 200 places, where 0.5 gave 185. Their quotes may slow bystanders, which was not timed. F1222's marked test shows the index's lag, and not the refusals.
 - F1007's script showed refusals in 1 to 4 bursts of 16. Seed 9000000047 lost its mark for H14 by a reshuffle.
 - Steady bystanders' p99 in `twice` was [higher in two pairs of three](release-0.6-measured.md), within the runs' intervals.
 
