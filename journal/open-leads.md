@@ -21,6 +21,13 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 - `TestEveryFeatureWorksAcrossAnyOneCutLink`, with one link from a node to a router cut: a split was made, and for 90 s the router couldn't record or find that. Eight more runs passed, and so did 36 splits under that cut on each of 0.5 and this build. It was not traced, and may be a real hang.
 - `TestTorture/a_member_stays_down`: after a power cut, control did not see a node's partitions all caught up in time. Drains moved 356 replicas meanwhile.
 
+**Failed once, in the whole check**
+
+- `long/e2e/TestTorture`, seed 1: two of 1.68 million operations, both transactional reads, were answered in 5.01 s and 5.10 s, against a limit of 5 s. No answer was wrong. They fell in five seconds of `dead-until-replaced` in which every kind of call slowed at all three routers, and throughput fell tenfold. The test is unchanged.
+  - The likeliest cause is the machine. `vmstat` showed 16 to 19% of stolen time later in that run, and most busy jobs took 1.5 to 2 times the CPU that `.ci/costs` records. This one took 1.6 times. It is not proved: 0.5 was not run beside it.
+  - A wrong guess: that the dead node's restart caused the stall. It came four seconds after the stall had ended.
+  - The slowest calls of most ten-second spans took 2 to 4 s, so the limit has little slack on a slow machine.
+
 **Bystanders**
 
 - The scorecard's totals are unchanged, and no special case of `admission` could be deleted. It can play no index or transaction, and draws no shapes from seeds. None of the older breaches was tried.
