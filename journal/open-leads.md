@@ -27,6 +27,7 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
   - The likeliest cause is the machine. `vmstat` showed 16 to 19% of stolen time later in that run, and most busy jobs took 1.5 to 2 times the CPU that `.ci/costs` records. This one took 1.6 times. It is not proved: 0.5 was not run beside it.
   - A wrong guess: that the dead node's restart caused the stall. It came four seconds after the stall had ended.
   - The slowest calls of most ten-second spans took 2 to 4 s, so the limit has little slack on a slow machine.
+- That run took 48 minutes. It found 244 jobs without a line in `.ci/costs`, which get more cores than they need: run `.ci/run --record` on a quiet machine.
 
 **Bystanders**
 
