@@ -24,7 +24,7 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 **Failed once, in the whole check**
 
 - `long/e2e/TestTorture`, seed 1: two of 1.68 million operations, both transactional reads, were answered in 5.01 s and 5.10 s, against a limit of 5 s. No answer was wrong. They fell in five seconds of `dead-until-replaced` in which every kind of call slowed at all three routers, and throughput fell tenfold. The test is unchanged.
-  - The likeliest cause is the machine. `vmstat` showed 16 to 19% of stolen time later in that run, and most busy jobs took 1.5 to 2 times the CPU that `.ci/costs` records. This one took 1.6 times. It is not proved: 0.5 was not run beside it.
+  - The likeliest cause is the machine. `vmstat` showed 16 to 19% of stolen time later in that run, and most busy jobs took 1.5 to 2 times the CPU that `.ci/costs` records. This one took 1.6 times. Run once more, alone and with the same seed, it passed in 302 s, where the failing run took 483 s. That proves no cause: 0.5 was not run beside it.
   - A wrong guess: that the dead node's restart caused the stall. It came four seconds after the stall had ended.
   - The slowest calls of most ten-second spans took 2 to 4 s, so the limit has little slack on a slow machine.
 - That run took 48 minutes. It found 244 jobs without a line in `.ci/costs`, which get more cores than they need: run `.ci/run --record` on a quiet machine.
