@@ -84,6 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 	obs.Registry.MustRegister(observe.Condition("heatsink_router_out_of_touch", "1 while control doesn't answer.", backend.outOfTouch.Load))
 	obs.Registry.MustRegister(observe.ClockSkew(backend.date.Skew), observe.SecretsRevision(cluster.Revision))
 	aside := &aside{disperse: door.Disperse}
+	go dispatcher.LogSetbacks(behind)
 	go dispatcher.WatchReach(behind, func(cutOff bool) { aside.look(cutOff, backend.outOfTouch.Load()) })
 	ready := func() error {
 		if ctx.Err() != nil {

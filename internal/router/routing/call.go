@@ -41,6 +41,8 @@ type call struct {
 	unread    time.Duration // how long it may have waited for its router to wake
 	sentOn    time.Duration // when a node first answered that it doesn't lead, or zero. See giveUp
 
+	turnedAway Cause // if it is answered as busy
+
 	// Of the latest try:
 	to      target
 	at      time.Duration // when it joined the stream
@@ -109,6 +111,8 @@ func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline t
 	switch c := newCall(r, t, req, deadline, gone, answer); {
 	case !r.capacity.enter(c.weight, req.Heat):
 		r.stats.OverCapacity++
+		c.turnedAway = routerFull
+		r.Setbacks.trace(now, c, busy)
 		r.env.Answer(answer, busy)
 	case !r.gather(c):
 		r.route(c)
@@ -223,6 +227,7 @@ func (r *Router) finish(c *call, reply *wire.Reply) {
 }
 
 func (r *Router) answer(c *call, reply *wire.Reply) {
+	r.Setbacks.trace(r.now, c, reply)
 	r.capacity.leave(c.weight)
 	c.table.flights.leave(r.now, c, reply)
 	if c.step {

@@ -84,6 +84,7 @@ func (r *Router) hold(c *call) {
 	r.stats.Held++
 	for _, evicted := range h.held.Push(queue.Request{Flow: flow, Cost: 1}, c) {
 		r.stats.Evicted++
+		evicted.turnedAway = holdFull
 		r.finish(evicted, evicted.outcome.instead(busy))
 	}
 }

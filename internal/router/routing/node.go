@@ -200,7 +200,7 @@ func (r *Router) offer(n *node, c *call) {
 	n.window.grantTurn(r.now, c)
 	switch size := n.windowSize(r.now); {
 	case n.tooLateFor(r.now, c):
-		r.turnAway(n, c)
+		r.turnAway(n, c, lineTooSlow)
 	case c.outcome.inDoubt(): // it can no longer be refused, and has just given up a place in some window
 		r.transmit(n, c)
 	case c.table.flights.full(r.now, c):
@@ -209,12 +209,12 @@ func (r *Router) offer(n *node, c *call) {
 	case n.admits(r.now, c, size):
 		r.transmit(n, c)
 	case n.shutsOut(r.now, c):
-		r.turnAway(n, c)
+		r.turnAway(n, c, lineCut)
 	default:
 		r.watch(n)
 		n.stream.announce(c, n.window.mostNotices(c, size))
 		for _, last := range n.window.wait(r.now, c, size, n.link.Congested()) {
-			r.turnAway(n, last)
+			r.turnAway(n, last, lineCut)
 		}
 	}
 }
@@ -261,8 +261,9 @@ func (s *Stream) announce(c *call, most int) {
 }
 
 // turnAway refuses a call for which a window has no room. A mildly hot key is to blame only while ordinary ones are being served.
-func (r *Router) turnAway(n *node, c *call) {
+func (r *Router) turnAway(n *node, c *call, cause Cause) {
 	r.stats.OverWindow++
+	c.turnedAway = cause
 	refusal := busy
 	if c.req.PaysFirst() {
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash)
@@ -283,7 +284,7 @@ func (r *Router) release(n *node) {
 		case c.to.leader != n || n.silent(r.now, false):
 			r.route(c)
 		case n.tooLateFor(r.now, c):
-			r.turnAway(n, c)
+			r.turnAway(n, c, lineTooSlow)
 		default:
 			r.transmit(n, c)
 		}
@@ -308,6 +309,7 @@ func (r *Router) transmit(n *node, c *call) {
 	r.watch(n)
 	for _, id := range s.outbox.Put(c.flow(), s.lastID, size(c.req)) {
 		if dropped := s.take(id); dropped != nil {
+			dropped.turnedAway = outboxFull
 			r.conclude(dropped, busy)
 		}
 	}
@@ -353,7 +355,7 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 	for _, id := range ids {
 		if c := s.tries[id]; c != nil && c.outcome.write && c.gone != nil && c.gone() {
 			// Its client may have retried elsewhere, and been told that nothing was stored.
-			r.now = now
+			r.now, c.turnedAway = now, clientGone
 			r.finish(s.take(id), c.outcome.instead(busy))
 		} else if c != nil {
 			// It is under way with all of its batch. Counting only those ahead of it would halve the window on a paced link.
@@ -514,13 +516,18 @@ func (r *Router) sendPing(n *node, s *Stream) {
 func (r *Router) review(n *node, s *Stream) {
 	n.nextReview = r.now + reviewGap
 	expiry := n.nextReview + beat // the next review may be too late for these
+	expired := func(c *call) bool { return c.deadline-targetDelay-lastTry <= expiry }
 	refused, moved := n.window.sweep(r.now, n.link.Pace(), func(c *call) bool {
 		c.rank = r.shedder.Stamp(r.now, c.req) // its key may have turned out to be hot, or busy
 		n.window.grantTurn(r.now, c)
-		return c.hot() || c.deadline-targetDelay-lastTry <= expiry
+		return c.hot() || expired(c)
 	})
 	for _, c := range refused {
-		r.turnAway(n, c)
+		if expired(c) {
+			r.turnAway(n, c, lineTooSlow)
+		} else {
+			r.turnAway(n, c, lineStood)
+		}
 	}
 	if s.overdue > 0 && n.windowSize(r.now) > 0 {
 		moved = append(moved, n.window.pick(n.sparePlaces)...)

@@ -69,6 +69,7 @@ type Stats struct {
 // A Router holds what a router's tables share. After any call, Tick must be called by the time that Due says.
 type Router struct {
 	Transactions Coordinator
+	Setbacks     Setbacks
 
 	env     Env
 	random  *rand.Rand
@@ -94,7 +95,7 @@ type Router struct {
 
 // New returns a Router that knows no table. It gives the shedder the hints that it hears.
 func New(env Env, shedder *heat.Shedder, random *rand.Rand) *Router {
-	r := &Router{env: env, shedder: shedder, random: random, nodes: map[string]*node{}, holds: map[holdKey]*hold{}, outOfReach: map[string]complaint{}}
+	r := &Router{env: env, shedder: shedder, random: random, nodes: map[string]*node{}, holds: map[holdKey]*hold{}, outOfReach: map[string]complaint{}, Setbacks: Setbacks{}}
 	r.Transactions.r = r
 	return r
 }
