@@ -271,6 +271,7 @@ func TestAnImportKeepsEachKeysLastLineAndSaysWhatItLeftOut(t *testing.T) {
 		"scores-1": encoder.EncodeAll([]byte("pk|sk|n\nann|0|1\nbob|0|1\nbob|0|2\ncy|0|many\n"), nil),
 		"scores-2": encoder.EncodeAll([]byte("n|pk|sk\n3|ann|0\n4||0\n"), nil),
 		"scores-3": nil,
+		"junk":     []byte("junk\n"),
 		"cut":      zipped.Bytes()[:zipped.Len()-1],
 	} {
 		check(t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
@@ -300,7 +301,7 @@ func TestAnImportKeepsEachKeysLastLineAndSaysWhatItLeftOut(t *testing.T) {
 		prefix      string
 		compression types.InputCompressionType
 		code        string
-	}{"cut-short": {"cut", "GZIP", "S3ObjectError"}, "not-unzipped": {"cut", "NONE", "NoValidItems"}, "from-nothing": {"nothing/", "NONE", "S3NoSuchKey"}} {
+	}{"cut-short": {"cut", "GZIP", "S3ObjectError"}, "not-unzipped": {"cut", "NONE", "S3ObjectError"}, "no-items": {"junk", "NONE", "NoValidItems"}, "from-nothing": {"nothing/", "NONE", "S3NoSuchKey"}} {
 		if d := s.imported(s.db.ImportTable(s.ctx, importInto(table, "exports", c.prefix, "DYNAMODB_JSON", c.compression))); d.ImportStatus != "FAILED" || *d.FailureCode != c.code {
 			t.Errorf("%s has ended as %+v", table, d)
 		}
@@ -309,7 +310,7 @@ func TestAnImportKeepsEachKeysLastLineAndSaysWhatItLeftOut(t *testing.T) {
 		tables, err := s.db.ListTables(s.ctx, new(dynamodb.ListTablesInput))
 		return err == nil && slices.Equal(tables.TableNames, []string{"scores"})
 	})
-	if list, err := s.db.ListImports(s.ctx, new(dynamodb.ListImportsInput)); err != nil || len(list.ImportSummaryList) != 4 {
+	if list, err := s.db.ListImports(s.ctx, new(dynamodb.ListImportsInput)); err != nil || len(list.ImportSummaryList) != 5 {
 		t.Errorf("the imports are listed as %v: %v", list, err)
 	}
 }

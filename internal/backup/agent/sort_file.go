@@ -160,6 +160,10 @@ func (s *sorter) read(file io.Reader) error {
 		defer decoder.Close()
 		file = decoder
 	}
+	file, err := uncompressed(file)
+	if err != nil {
+		return err
+	}
 	switch transfer.Format {
 	case wire.Transfer_CSV:
 		keys := []string{s.req.Keys.PartitionKey.GetName()}
@@ -171,6 +175,18 @@ func (s *sorter) read(file io.Reader) error {
 		return itemfile.EachItem(file, itemfile.ParseIon, s.take)
 	}
 	return itemfile.EachItem(file, itemfile.ParseJSON, s.take)
+}
+
+// uncompressed fails for a file that has yet to be decompressed. Its bytes would be counted as some number of wrong items.
+func uncompressed(file io.Reader) (io.Reader, error) {
+	start, err := io.ReadAll(io.LimitReader(file, 4))
+	switch {
+	case bytes.HasPrefix(start, []byte("\x1f\x8b")), bytes.HasPrefix(start, []byte("\x28\xb5\x2f\xfd")):
+		return nil, errors.New("it is compressed, and not as InputCompressionType says. All the files of an import must be compressed alike")
+	case err != nil:
+		return nil, err
+	}
+	return io.MultiReader(bytes.NewReader(start), file), nil
 }
 
 func keyTypes(keys *wire.IndexedTable) map[string]item.Type {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"heatsink/internal/backup/bucket"
+	"heatsink/internal/rpc/wire"
 )
 
 // D1032 and D1037.
@@ -47,6 +49,28 @@ func TestAnAnswerOfUntoldSizeMustEndWhereTheListingDid(t *testing.T) {
 		got, err := io.ReadAll(&fileReader{ctx: t.Context(), from: vagueStore{object: []byte("abc")}, listed: listed, sum: md5.New()})
 		if (err == nil) != sound {
 			t.Errorf("of %d bytes, %q were read: %v", listed, got, err)
+		}
+	}
+}
+
+// D1482.
+func TestAFileThatIsStillCompressedFails(t *testing.T) {
+	zip := func(text []byte) []byte {
+		var zipped bytes.Buffer
+		w := gzip.NewWriter(&zipped)
+		if _, err := w.Write(text); err != nil || w.Close() != nil {
+			t.Fatal(err)
+		}
+		return zipped.Bytes()
+	}
+	once := zip(bytes.Repeat([]byte(`{"Item":{"id":{"S":"a"}}}`+"\n"), 100))
+	for _, c := range []struct {
+		transfer *wire.Transfer
+		file     []byte
+	}{{new(wire.Transfer), once}, {&wire.Transfer{Compression: wire.Transfer_GZIP}, zip(once)}} {
+		s := &sorter{req: &wire.SortRequest{Transfer: c.transfer, File: new(wire.TransferPart_File)}, part: new(wire.TransferPart)}
+		if err := s.read(bytes.NewReader(c.file)); err == nil {
+			t.Errorf("as %v, 100 items were counted as %d errors", c.transfer.Compression, s.part.Errors)
 		}
 	}
 }

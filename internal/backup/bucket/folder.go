@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unicode/utf8"
 )
 
 // A folder is a Bucket on a file system, once it is [limited]. Since control names the files that nodes open, no name may lead out of it.
@@ -149,12 +150,16 @@ func (f folder) Find(ctx context.Context, prefix string, wanted func(string) boo
 	sizes, root := map[string]int64{}, os.DirFS(string(f))
 	err := fs.WalkDir(root, path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
 		switch {
+		case err != nil && !utf8.ValidString(name): // package fs opens no such folder
+			return fmt.Errorf("%q: %w", name, ErrBadName)
 		case err != nil:
 			return unlessMissing(err)
 		case entry.IsDir() && name != path.Dir(prefix) && !strings.HasPrefix(name, prefix):
 			return fs.SkipDir
 		case entry.IsDir() || !strings.HasPrefix(name, prefix) || !wanted(name):
 			return ctx.Err()
+		case !utf8.ValidString(name):
+			return fmt.Errorf("%q: %w", name, ErrBadName)
 		}
 		info, err := fs.Stat(root, name) // unlike the entry, this follows a link
 		if errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {

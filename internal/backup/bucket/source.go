@@ -46,3 +46,6 @@ func (l limitedSource) Find(ctx context.Context, prefix string, wanted func(stri
 func (l limitedSource) GetVersionedPart(ctx context.Context, name string, offset, size int64) (Part, error) {
 	return call(ctx, l.limited, name, func(ctx context.Context) (Part, error) { return l.source.GetVersionedPart(ctx, name, offset, size) })
 }
+
+// ErrBadName is Find's error for a name that a folder can have, and an object can't.
+var ErrBadName = errors.New("the name is not UTF-8: rename it")

@@ -31,7 +31,7 @@ func filesToImport(ctx context.Context, place Place, t *wire.Transfer) (*wire.Tr
 		return strings.HasPrefix(key, t.Prefix) && !slices.Contains(itemfile.OwnFiles, path.Base(key)) && !strings.Contains("/"+key[named:], "/.")
 	}, maxImportedFiles)
 	switch {
-	case errors.Is(err, bucket.ErrNotAFile):
+	case errors.Is(err, bucket.ErrNotAFile), errors.Is(err, bucket.ErrBadName):
 		return nil, failure{unreadable, err.Error()}
 	case err != nil:
 		return nil, err

@@ -1,9 +1,13 @@
 package backups
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -38,6 +42,22 @@ func TestAnImportTakesFromAnExportsFolderOnlyWhatItsManifestLists(t *testing.T) 
 		}
 		if got := fmt.Sprint(names, err); !strings.Contains(got, c.want) {
 			t.Errorf("%s beside %s gives %s", c.prefix, c.more, got)
+		}
+	}
+}
+
+// H1483.
+func TestANameThatIsNotUTF8FailsAnImport(t *testing.T) {
+	for _, name := range []string{"caf\xe9.json", "caf\xe9/a.json"} {
+		folder := t.TempDir() + "/exports"
+		places, err := OpenPlaces(t.Context(), []string{"file://" + folder}, "file:///backups")
+		path := filepath.Join(folder, "in", name)
+		if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		_, err = filesToImport(t.Context(), places["exports"], &wire.Transfer{Prefix: "in/"})
+		if f, final := errors.AsType[failure](err); !final || !utf8.ValidString(f.why) {
+			t.Errorf("%q gives %q", name, err)
 		}
 	}
 }

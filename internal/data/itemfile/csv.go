@@ -44,6 +44,8 @@ func (c CSV) Each(r io.Reader, take func(line int64, it item.Item, wrong error) 
 			}
 		case record.wrong != nil && record.manyLines:
 			err = fmt.Errorf("a broken record spans several lines, so a quote may be left open, or line ends may differ: %w", record.wrong)
+		case record.strayCR && len(header) == 1: // with more columns, the count of fields shows a line end
+			err = errors.New("a carriage return may end a line, though the first line ends otherwise: make the line ends the same, or quote the field")
 		case c.Header == nil && len(header) > 1 && slices.Equal(record.fields, header):
 			record.wrong = errors.New("it repeats the header")
 		case record.wrong == nil:

@@ -25,6 +25,7 @@ type csvRecord struct {
 	fields     []string
 	line       int64 // on which it begins
 	manyLines  bool  // it holds a line feed or a carriage return
+	strayCR    bool  // a carriage return outside quotes has been taken for text
 	startsFile bool  // a byte order mark came before it, as where two files were joined
 	wrong      error
 }
@@ -85,7 +86,7 @@ func (r *csvReader) read(record *csvRecord) error {
 			record.wrong = errStrayQuote
 		}
 		if field = append(field, c); c == '\n' || c == '\r' {
-			record.manyLines = true
+			record.manyLines, record.strayCR = true, record.strayCR || !inQuotes
 			if (c == '\r') == r.endsInCR {
 				r.line++
 			}

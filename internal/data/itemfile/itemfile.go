@@ -3,6 +3,7 @@ package itemfile
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -64,9 +65,26 @@ var ErrNotUnicode = errors.New("it has bytes that are not UTF-8, or half of a su
 // A Line is one of DynamoDB JSON, which is just what BatchWriteItem takes as a PutRequest.
 type Line struct{ Item json.RawMessage }
 
+var errSeveralItems = errors.New("one record has the key Item more than once")
+
+// onlyItem refuses a second value, where package json would keep the last.
+type onlyItem json.RawMessage
+
+func (o *onlyItem) UnmarshalJSON(text []byte) error {
+	if *o != nil {
+		return errSeveralItems
+	}
+	*o = bytes.Clone(text)
+	return nil
+}
+
 // ParseLine doesn't look into the item.
 func ParseLine(text []byte) (l Line, err error) {
-	if err = json.Unmarshal(text, &l); err != nil {
+	var parsed struct{ Item onlyItem }
+	err = json.Unmarshal(text, &parsed)
+	if l.Item = json.RawMessage(parsed.Item); errors.Is(err, errSeveralItems) {
+		err = errSeveralItems
+	} else if err != nil {
 		err = malformed{fmt.Errorf(`each item must be one {"Item":{...}} within one line, in DynamoDB JSON, and this is %.60q: %w`, text, err)}
 	} else if l.Item == nil {
 		err = errors.New("it has no Item: only a full export can be imported, not an incremental one")

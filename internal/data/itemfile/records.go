@@ -127,7 +127,7 @@ var startOfItem = regexp.MustCompile(`\bItem["']?\s*:`)
 func EachItem(r io.Reader, parse func([]byte) (item.Item, error), take func(line int64, it item.Item, wrong error) error) error {
 	return EachRecord(r, func(line int64, text []byte) error {
 		it, wrong := parse(text)
-		if _, is := errors.AsType[malformed](wrong); is && len(startOfItem.FindAllIndex(text, 2)) > 1 {
+		if _, is := errors.AsType[malformed](wrong); wrong == errSeveralItems || is && len(startOfItem.FindAllIndex(text, 2)) > 1 {
 			return fmt.Errorf("line %d has several items that can't be told apart: %w", line, wrong)
 		} else if wrong == errOnlyAMarker {
 			return nil

@@ -66,6 +66,8 @@ func TestEachItemIsReadOrCountedOrTheFileFails(t *testing.T) {
 		"junk\n" + a + `{"Item":{"Item":1}}` + b: "1:? 2:a 2:? 2:b",
 		a + `,"more":{"S":"c"}}}` + "\n" + b:     "1:? 2:b",
 		a + "\n" + a[:9] + a + a:                 "1:a FAILED line 2 has several items",
+		a[:len(a)-1] + "," + b[1:]:               "FAILED line 1 has several items",
+		a[:len(a)-1] + `,"item":{}}`:             "FAILED line 1 has several items",
 		a + "," + a:                              "FAILED line 1 has several items",
 		"[" + a + a + "]":                        "FAILED line 1 has several items",
 	})
@@ -108,6 +110,8 @@ func TestEachRowIsReadOrCountedOrTheFileFails(t *testing.T) {
 		"n,id\n1,a\n\"2,b\n3,c\n":          "2:a FAILED line 3: a quote is never closed",
 		"n,id\n\"1,a\n2,b\n\"3\",c\n4,d\n": "FAILED line 2: a broken record spans several lines",
 		"n,id\n1,a\r2,b\r3,c\n":            "FAILED line 2: a broken record spans several lines",
+		"id\na\nb\rc\rd\n":                 "2:a FAILED line 3: a carriage return may end a line",
+		"id\r\n\"a\rb\"\nc\r":              "2:a\rb 3:c",
 		"n;id\n1;a\n":                      `FAILED line 1: the header "n;id" doesn't name the table's key "id"`,
 		"1,a\n":                            `FAILED line 1: the header "1,a" doesn't name`,
 		zipped.String():                    "FAILED line 1: the header is not text",
