@@ -11,6 +11,7 @@ The signs were worse than none. After a disaster, the cluster that is wanted is 
 1. A cluster that is named is obeyed: its ID stands for the last manifest written under it.
 2. A table that this cluster has, or had at the time, means this cluster. So a drill never stops production from undoing a bad deploy.
 3. Otherwise there must be just one cluster with such tables. If there are more, the restore fails and lists them.
+4. This cluster's deleted tables count even without a history, and so does a cluster whose old disks another has started from (D1246, D1244).
 
 Only then is the time looked at. The runbook always names the cluster, so nothing that the new one has done can matter.
 

@@ -569,9 +569,14 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D1025](d1025-freeing-an-old-id-breaks-the-live-history.md) | freeing the files of an ID from before a power cut destroyed the live history, unnoticed | fixed |
 | [H1242](h1242-restore-all-fails-through-a-0.5-router.md) | `restore-all --at` always failed through a router of 0.5 | fixed |
 | [D1243](d1243-the-list-of-clusters-hides-a-needed-id.md) | `backups --clusters` succeeded with other clusters left out, so needed files seemed free to delete | fixed |
-| [D1244](d1244-a-clone-hides-the-lost-cluster.md) | snapshots that are started after a loss hide the lost cluster, and `--at latest` restores their old items | open |
+| [D1244](d1244-a-clone-hides-the-lost-cluster.md) | snapshots that are started after a loss hide the lost cluster, and `--at latest` restores their old items | fixed |
 | [D1245](d1245-latest-restores-a-deleted-tables-past.md) | `--at latest` restored a deleted table's past under a live table's name, and kept a newer set out | fixed |
-| [D1246](d1246-a-deleted-table-comes-back-from-another-cluster.md) | a deleted table that had no recovery is restored from another cluster's | open |
+| [D1246](d1246-a-deleted-table-comes-back-from-another-cluster.md) | a deleted table that had no recovery is restored from another cluster's | fixed |
+| [D1480](d1480-two-items-in-one-record.md) | an import was `COMPLETED` without the first item of a record that had two | fixed |
+| [D1481](d1481-one-column-with-mixed-line-ends.md) | a CSV of one column whose line ends differed was `COMPLETED` with rows run together | fixed |
+| [D1482](d1482-a-compressed-file-among-plain-ones.md) | a gzipped file among plain ones gave a wrong count of errors | fixed |
+| [H1483](h1483-a-name-that-is-not-utf-8.md) | a file's name that isn't UTF-8 held an import up | fixed |
+| [D1484](d1484-a-stalled-history-keeps-a-set-out.md) | `--at latest` restored a lost cluster's stalled history, and kept a newer set out | fixed |
 | [D1026](d1026-a-token-returns-another-clusters-export.md) | a `ClientToken` returned another cluster's export or import, and nothing was done | fixed |
 | [D1240](d1240-a-copy-deletes-the-originals-backup.md) | deleting a `FAILED` backup in a copy of a cluster deleted the original's | fixed |
 | [D1241](d1241-a-restore-of-nothing-succeeds.md) | `restore-all` of an empty set succeeded | fixed |

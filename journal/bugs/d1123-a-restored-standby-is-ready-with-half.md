@@ -4,6 +4,8 @@
 
 **Cause.** A restore to a time takes the table's latest tags, and `heatsink:standby` describes the items.
 
-**Fix.** Such a restore marks the table stale, so `promote` says that it may lack older writes. It says so too when the table was whole at that second, and it doesn't refuse one that wasn't: telling those apart needs the tag's past in the history.
+**Fix.** Such a restore sets the tag to `restored`, and `promote` refuses that table unless it is named with `--was-ready`. Following it again verifies it. The first fix only marked it stale, so `promote` warned and opened it.
 
-**Test.** `TestAStandbyThatIsRestoredToATimeIsNotReady`, in `internal/control/controller`.
+A table that was whole at that second is refused too. Telling them apart needs the tag's past in the history, dated by the cluster's clock.
+
+**Tests.** `TestAStandbyThatIsRestoredToATimeIsNotReady` and `TestAStandbyThatWasRestoredToATimeStaysClosedUnlessItWasReady`.

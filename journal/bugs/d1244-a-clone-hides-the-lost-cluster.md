@@ -4,6 +4,10 @@
 
 **Cause.** `beginLine` goes on from the original's latest manifest, though the clone's partitions are older. `Heads` then drops the original as superseded.
 
-**No fix has been tried.** The partitions' marks could tell a copy from a power cut, and the ancestor could record that, so that both stay listed. That changes the manifest, and a mistake would make one cluster look like two after a power cut, so it needs the tests of faults. See [which cluster is meant](../which-cluster.md).
+**Fix.** `shipped.Shared` already tells old disks from a power cut by the partitions' marks, for D1103. The new line's `Ancestor` now records that, and such an ancestor isn't superseded. So both clusters are listed, and a restore must name one. The copy no longer deletes the original's files after 35 days. See [which cluster is meant](../which-cluster.md).
 
-**Test.** `TestACopyThatStartsAfterTheOriginalIsLostDoesNotHideIt`, marked as failing.
+Forking at the marks' round would need no new field, but was rejected by reasoning: the copy's links are still reached through the original's later ones, which pruning would then delete.
+
+**Limits.** The field needs level 6, and snapshots that were taken below it start below it. If no partition with a mark answers, or none whose table was shipped after the snapshot, the copy still passes for a power cut.
+
+**Test.** `TestACopyThatStartsAfterTheOriginalIsLostDoesNotHideIt`.

@@ -4,6 +4,8 @@
 
 **Cause.** `meansOurs` and `ofOneCluster` know that this cluster had a table only from what it has shipped.
 
-**No fix has been tried.** Control could remember deleted tables' names and times. Or an unnamed cluster could be taken only if this one was founded after the time that is wanted, which would make a long-lived drill name its source. See [which cluster is meant](../which-cluster.md).
+**Fix.** The catalog's tombstones have the names of deleted tables. For such a name another cluster is never taken unless it is named. Tombstones have no times, and none were added: they would be by control's wall clock, and those of 0.5 would lack them. Going by the cluster's founding would have made a long-lived drill name its source for every table. See [which cluster is meant](../which-cluster.md).
 
-**Test.** `TestADeletedTableWithoutRecoveryIsNotRestoredFromAnotherCluster`, marked as failing.
+**Cost and limits.** A second attempt at a recovery, after deleting the first one's table, must name its source. The catalog remembers the last 100,000 deletions, and only the latest few if it was lost.
+
+**Tests.** `TestADeletedTableWithoutRecoveryIsNotRestoredFromAnotherCluster` and `TestAnotherClusterMustBeNamedForATableThatWasDeletedHere`.

@@ -68,7 +68,7 @@ func (s *Store) Manifest(ctx context.Context, line, round uint64) (*wire.Shippin
 	return m, nil
 }
 
-// Heads returns the latest sound manifest of each line that no other has gone on from, the most recently written first.
+// Heads returns the latest sound manifest of each line that no other has taken over whole, the most recently written first.
 // There is one for each cluster that has shipped to the store. If some line has no sound one, it returns the others and archive.ErrDamaged.
 func (s *Store) Heads(ctx context.Context) (heads []*wire.ShippingManifest, err error) {
 	const tries = 3 // a manifest is deleted some rounds after it was written
@@ -97,7 +97,9 @@ func (s *Store) heads(ctx context.Context) (heads []*wire.ShippingManifest, dama
 		case m != nil:
 			heads = append(heads, m)
 			for _, a := range m.Ancestors {
-				superseded[a.Line] = max(superseded[a.Line], a.Round)
+				if !a.Copied {
+					superseded[a.Line] = max(superseded[a.Line], a.Round)
+				}
 			}
 		}
 	}

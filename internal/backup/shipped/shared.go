@@ -12,11 +12,11 @@ type Marks struct {
 	OfLines []*wire.ShippingState_Mark
 }
 
-// Shared returns as much of a manifest as is the past of the cluster whose partitions have these marks. It accepts nil.
+// Shared returns as much of a manifest as is the past of the cluster whose partitions have these marks, and whether that is less than all. It accepts nil.
 //
 // No window passes the clock at which a partition was last shipped. If one has, and in a round that no partition here has seen,
 // these disks are copies from before that round. What came after their last round is then another cluster's past, or a lost future.
-func Shared(m *wire.ShippingManifest, marks []Marks) *wire.ShippingManifest {
+func Shared(m *wire.ShippingManifest, marks []Marks) (_ *wire.ShippingManifest, copied bool) {
 	var round, untilUs uint64
 	passed := false
 	for _, partition := range marks {
@@ -28,7 +28,7 @@ func Shared(m *wire.ShippingManifest, marks []Marks) *wire.ShippingManifest {
 		passed = passed || clockUs != 0 && slices.ContainsFunc(Find(m, partition.Table).GetWindows(), func(w *wire.RecoveryWindow) bool { return w.ToUs > clockUs })
 	}
 	if !passed || m.Round <= round {
-		return m
+		return m, false
 	}
 	m = m.CloneVT()
 	m.Tables = slices.DeleteFunc(m.Tables, func(t *wire.ShippedTable) bool {
@@ -42,5 +42,5 @@ func Shared(m *wire.ShippingManifest, marks []Marks) *wire.ShippingManifest {
 		}
 		return len(t.Windows) == 0 // the next round lists it again, if this cluster has it
 	})
-	return m
+	return m, true
 }

@@ -273,8 +273,8 @@ func (t *follower) compareStopped(ctx context.Context) error {
 }
 
 // Promote opens standbys as they are, without their source. With no names it takes every table that is being imported.
-// It reports each that it has opened, one at a time, and whether that is known to have missed changes.
-func Promote(ctx context.Context, target Target, names []string, opened func(table string, stale bool)) (err error) {
+// One that was restored to a time stays closed, unless the caller has checked it. It reports each that it has opened, one at a time, and whether that is known to have missed changes.
+func Promote(ctx context.Context, target Target, names []string, checked bool, opened func(table string, stale bool)) (err error) {
 	to, named := insistentTarget{target, new(atomic.Int64)}, len(names) > 0
 	if !named {
 		if names, err = listTables(ctx, to); err != nil {
@@ -296,6 +296,9 @@ func Promote(ctx context.Context, target Target, names []string, opened func(tab
 			return errors.New("it isn't a standby, or has been opened already")
 		case tags[wire.StandbyTag] == "":
 			return errors.New("its import has never been complete, so it lacks items, and stays closed")
+		case tags[wire.StandbyTag] == wire.StandbyRestored && !checked:
+			return errors.New("it was restored to a time, at which its first copy may have been unfinished, so it stays closed. " +
+				"If you know that it was ready then, name it and add --was-ready")
 		}
 		own := slices.DeleteFunc(slices.Sorted(maps.Keys(tags)), func(key string) bool { return !wire.IsImportTag(key) })
 		if err := call(ctx, to, "UntagResource", object{"ResourceArn": table.TableArn, "TagKeys": own}, nil); err != nil {

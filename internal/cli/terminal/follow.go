@@ -174,6 +174,7 @@ func (m followMetrics) Collect(to chan<- prometheus.Metric) {
 type Promote struct {
 	Names      []string `arg:"" optional:"" name:"table" help:"The tables to open (default: every standby)."`
 	AcceptLoss bool     `help:"Confirm that the source takes no more writes, and that its last ones may be missing here." env:"-"`
+	WasReady   bool     `help:"Confirm that the named tables, which were restored to a time, had been copied whole by then." env:"-"`
 	Access     `embed:""`
 }
 
@@ -182,11 +183,13 @@ func (c *Promote) Run(ctx context.Context) error {
 	if !c.AcceptLoss {
 		return errors.New(`a standby may lack its source's last writes, and part of a transaction, and can't be made a standby again. ` +
 			`If the source still answers, "heatsink import --follow --cutover" loses nothing. Otherwise stop its writers, and add --accept-loss`)
+	} else if c.WasReady && len(c.Names) == 0 {
+		return errors.New("name the tables that --was-ready is for")
 	} else if err := c.reach(ctx); err != nil {
 		return err
 	}
 	opened := []string{}
-	err := importer.Promote(ctx, c.client, c.Names, func(table string, stale bool) {
+	err := importer.Promote(ctx, c.client, c.Names, c.WasReady, func(table string, stale bool) {
 		if opened = append(opened, table); stale {
 			fmt.Fprintf(os.Stderr, "%s: it had stopped being followed, or was restored to a time, so it may lack older writes too\n", harmless(table))
 		}

@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,17 +12,21 @@ import (
 	"heatsink/internal/cli/client"
 )
 
-// restoreAllWith runs the command against a router that gives these answers, by the call's name. It returns all that the command says.
-func restoreAllWith(t *testing.T, c RestoreAll, answers map[string]string) string {
+// routerThatAnswers takes its answers by the call's name. Said returns all that a command has said, given its error.
+func routerThatAnswers(t *testing.T, answers map[string]string) (_ Access, said func(error) string) {
 	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, call, _ := strings.Cut(r.Header.Get("X-Amz-Target"), ".")
-		fmt.Fprint(w, answers[call])
+		fmt.Fprint(w, cmp.Or(answers[call], "{}"))
 	}))
-	defer router.Close()
+	t.Cleanup(router.Close)
 	var out strings.Builder
-	c.Access = Access{client: client.New([]string{router.URL}, "id", "secret"), out: &out}
-	err := c.Run(t.Context())
-	return fmt.Sprint(out.String(), "error: ", err)
+	return Access{client: client.New([]string{router.URL}, "id", "secret"), out: &out}, func(err error) string { return fmt.Sprint(out.String(), "error: ", err) }
+}
+
+func restoreAllWith(t *testing.T, c RestoreAll, answers map[string]string) string {
+	access, said := routerThatAnswers(t, answers)
+	c.Access = access
+	return said(c.Run(t.Context()))
 }
 
 // D1104.
@@ -85,5 +90,38 @@ func TestARestoreThatFailsDoesNotCountEarlierCopiesEither(t *testing.T) {
 	})
 	if !strings.Contains(said, "error: 0 tables have been restored") {
 		t.Error(said)
+	}
+}
+
+// D1246.
+func TestAnotherClusterMustBeNamedForATableThatWasDeletedHere(t *testing.T) {
+	for cluster, want := range map[string]string{"": "this cluster has deleted a table players", "staging": "error: <nil>"} {
+		said := restoreAllWith(t, RestoreAll{At: second(150).String(), FromCluster: cluster, DryRun: true}, map[string]string{
+			"DescribeBackupSet": `{}`, "ListTables": `{}`,
+			"ListTimelines": `{"Timelines": [{"TableName": "players", "Cluster": "staging", "DeletedHere": true, "Windows": [{"First": 100, "Last": 200}]}]}`,
+		})
+		if !strings.Contains(said, want) {
+			t.Error(said)
+		}
+	}
+}
+
+// D1484.
+func TestAStalledHistoryDoesNotKeepANewerSetOut(t *testing.T) {
+	for set, newer := range map[string]bool{
+		`"Status": "AVAILABLE", "CreationDateTime": 9000, "Cluster": "lost", "Control": "a"`:  true,
+		`"Status": "INCOMPLETE", "CreationDateTime": 9000`:                                    true,
+		`"Status": "AVAILABLE", "CreationDateTime": 260, "Cluster": "lost", "Control": "a"`:   false,
+		`"Status": "FAILED", "CreationDateTime": 9000, "Cluster": "lost", "Control": "a"`:     false,
+		`"Status": "AVAILABLE", "CreationDateTime": 9000, "Cluster": "drill", "Control": "b"`: false,
+		`"Status": "AVAILABLE", "CreationDateTime": 9000, "Control": "b"`:                     false,
+	} {
+		said := restoreAllWith(t, RestoreAll{At: "latest", FromCluster: "lost", DryRun: true}, map[string]string{
+			"DescribeBackupSet": `{}`, "ListTables": `{}`, "ListBackupSets": `{"Sets": [{"SetId": "nightly", ` + set + `}]}`,
+			"ListTimelines": `{"Timelines": [{"TableName": "players", "Cluster": "lost", "Windows": [{"First": 100, "Last": 200}]}]}`,
+		})
+		if strings.Contains(said, "set nightly was begun later") != newer || strings.HasSuffix(said, "error: <nil>") == newer {
+			t.Errorf("beside %s: %s", set, said)
+		}
 	}
 }

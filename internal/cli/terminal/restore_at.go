@@ -51,8 +51,13 @@ type restoreSource struct {
 
 func (c *RestoreAll) planFrom(ctx context.Context, found restoreSource, present []string) (*restorePlan, error) {
 	timelines, at := found.timelines, found.at
-	if !timelines[0].Own && c.FromCluster == "" && c.Suffix != "" { // without a suffix, a name that is taken is left alone anyway
+	if !timelines[0].Own && c.FromCluster == "" {
 		if err := c.checkDescent(ctx, timelines, present); err != nil {
+			return nil, err
+		}
+	}
+	if !timelines[0].Own && c.At == "latest" {
+		if err := c.checkNoSetIsNewer(ctx, timelines[0].Cluster, at); err != nil {
 			return nil, err
 		}
 	}
@@ -70,6 +75,24 @@ func (c *RestoreAll) planFrom(ctx context.Context, found restoreSource, present 
 		fmt.Fprintf(os.Stderr, "Restoring %d tables %s.\n", len(plan.tables), plan.source)
 	}
 	return plan, nil
+}
+
+// checkNoSetIsNewer is for a lost cluster whose shipping may have stalled. Its old items would take the names that a newer set needs.
+func (c *RestoreAll) checkNoSetIsNewer(ctx context.Context, cluster string, at second) error {
+	var list struct{ Sets []backupSet }
+	if err := c.client.Insist(ctx, client.Operator+"ListBackupSets", object{}, &list); err != nil {
+		return c.advise(err)
+	}
+	sets := slices.DeleteFunc(list.Sets, func(s backupSet) bool {
+		mayBeIts := s.Cluster == cluster || s.Cluster+s.Control == "" // below level 6 a set doesn't say who made it
+		return !mayBeIts || !s.restorable() || s.CreationDateTime <= float64(at)+catchUp.Seconds()
+	})
+	if len(sets) == 0 {
+		return nil
+	}
+	set := slices.MaxFunc(sets, func(a, b backupSet) int { return cmp.Compare(a.CreationDateTime, b.CreationDateTime) })
+	return fmt.Errorf("nothing has been restored, since the history of cluster %s ends at %v, and the backup set %s was begun later, at %v. "+
+		"Restore that set if it is that cluster's. For any tables that it lacks, give --at %[2]v", cluster, at, set.ID, second(set.CreationDateTime))
 }
 
 // latestSpreadS is how far apart two tables' latest times may be, for "latest" to take the earlier.

@@ -128,11 +128,18 @@ func hasCopiesOfOthers(all []timeline, suffix string, chosen func(timeline) bool
 	})
 }
 
-// checkDescent fails if this cluster has a table by the name of one of another's, and didn't restore it from that. Its own may then be meant.
+// checkDescent fails if this cluster has a table by the name of one of another's, and didn't restore it from that, or has deleted one. Its own may then be meant.
 func (c *RestoreAll) checkDescent(ctx context.Context, theirs []timeline, present []string) error {
 	ids := map[string][]string{}
 	for _, t := range theirs {
+		if t.DeletedHere {
+			return fmt.Errorf("nothing has been restored, since this cluster has deleted a table %s, and has no history of it at that time. "+
+				"If you mean the one of cluster %s, give that to --from-cluster", harmless(t.TableName), t.Cluster)
+		}
 		ids[t.TableName] = append(ids[t.TableName], t.TableID)
+	}
+	if c.Suffix == "" { // a name that is taken is left alone anyway
+		return nil
 	}
 	for _, name := range present {
 		if ids[name] == nil {

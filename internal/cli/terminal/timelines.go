@@ -30,6 +30,7 @@ type timeline struct {
 	Listed           second `json:",omitempty"` // when the store first knew of it, by the nodes' clocks
 	Cluster          string
 	Own              bool // that is the cluster which was asked
+	DeletedHere      bool `json:",omitempty"` // it is another, and the one that was asked has deleted a table of this name
 }
 
 func (t timeline) holds(at second) bool {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/backup/shipped"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -217,10 +216,8 @@ func TestNoClusterIsListedUnlessAllCanBe(t *testing.T) {
 	}
 }
 
+// D1244.
 func TestACopyThatStartsAfterTheOriginalIsLostDoesNotHideIt(t *testing.T) {
-	if knownbug.Fails(t, "D1244", `the original is not among the store's clusters`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newShippingCluster(t)
 		var copied *wire.ShippingManifest
@@ -231,7 +228,12 @@ func TestACopyThatStartsAfterTheOriginalIsLostDoesNotHideIt(t *testing.T) {
 		clone := c.refounded()
 		clone.agent.marks = []*wire.ShippingState_Mark{{Line: copied.Line, Round: copied.Round, ClockUs: shipped.OpenWindow(copied.Tables[0]).ToUs}}
 		c.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
-		clone.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
+		clone.shipping(time.Minute, func(s *Shipper) {
+			time.Sleep(5 * time.Minute)
+			if list, err := s.m.Pasts.ListTimelines(t.Context(), new(wire.TimelinesRequest)); err != nil || len(list.Clusters) != 2 {
+				t.Errorf("the copy lists %v, %v", list, err)
+			}
+		})
 		heads, err := c.agent.store.Heads(t.Context())
 		c.check(err)
 		if !slices.ContainsFunc(heads, func(m *wire.ShippingManifest) bool { return m.Line == copied.Line }) {
@@ -240,10 +242,8 @@ func TestACopyThatStartsAfterTheOriginalIsLostDoesNotHideIt(t *testing.T) {
 	})
 }
 
+// D1246.
 func TestADeletedTableWithoutRecoveryIsNotRestoredFromAnotherCluster(t *testing.T) {
-	if knownbug.Fails(t, "D1246", `it was found in another cluster`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		staging, production := newShippingCluster(t), shippingCluster{cluster: newCluster(t)}
 		production.store, production.agent = staging.store, &shippingAgent{store: staging.agent.store, clocks: newAgentClocks(1)}
@@ -253,9 +253,15 @@ func TestADeletedTableWithoutRecoveryIsNotRestoredFromAnotherCluster(t *testing.
 		production.shipping(time.Minute, func(s *Shipper) {
 			production.delete(s)
 			time.Sleep(time.Minute)
-			if _, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", AtS: at}); err == nil {
-				t.Error("it was found in another cluster")
+			if _, err := s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", AtS: at}); status.Code(err) != codes.InvalidArgument {
+				t.Errorf("with no cluster named: %v", err)
 			}
+			list, err := s.m.Pasts.ListTimelines(t.Context(), new(wire.TimelinesRequest))
+			if err != nil || len(list.Timelines) != 1 || !list.Timelines[0].DeletedHere {
+				t.Fatalf("the timelines are %v, %v", list, err)
+			}
+			_, err = s.m.Pasts.FindRestorePoint(t.Context(), &wire.RestorePoint{Table: "players", AtS: at, Line: list.Timelines[0].Line})
+			production.check(err)
 		})
 	})
 }

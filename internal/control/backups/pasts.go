@@ -69,6 +69,11 @@ func (p *past) includes(line, round uint64) bool {
 	return p.manifest.GetLine() == line || slices.ContainsFunc(p.manifest.GetAncestors(), func(a *wire.Ancestor) bool { return a.Line == line && a.Round >= round })
 }
 
+// supersedes is like includes, but not for a line from whose old disks this one began: that has items which this one never had.
+func (p *past) supersedes(line, round uint64) bool {
+	return p.includes(line, round) && !slices.ContainsFunc(p.manifest.GetAncestors(), func(a *wire.Ancestor) bool { return a.Line == line && a.Copied })
+}
+
 // windowsOf returns the times to which a table may be restored. The period counts back from the latest of them and not
 // from now, so that no clock can hide what the store still has of a cluster that was lost long ago.
 func windowsOf(t *wire.ShippedTable) (windows []*wire.Timeline_Window) {
@@ -118,7 +123,7 @@ func (c *pastCache) ofOwn(manifest *wire.ShippingManifest) *past {
 // ofOthers returns those of the other clusters that ship to the store, or once did. With archive.ErrDamaged it returns those that can be read.
 func (c *pastCache) ofOthers(ctx context.Context, store *shipped.Store, own *past) ([]*past, error) {
 	found, err, _ := c.reading.Do("", func() (any, error) { return c.read(ctx, store) })
-	others := slices.DeleteFunc(slices.Clone(found.([]*past)), func(p *past) bool { return own.includes(p.manifest.Line, p.manifest.Round) })
+	others := slices.DeleteFunc(slices.Clone(found.([]*past)), func(p *past) bool { return own.supersedes(p.manifest.Line, p.manifest.Round) })
 	for i := len(others) - 1; i >= 0; i-- { // the oldest first
 		if p := others[i]; own.hasAllOf(p) || slices.ContainsFunc(others, func(q *past) bool { return q != p && q.hasAllOf(p) }) {
 			others = slices.Delete(others, i, i+1)
@@ -138,7 +143,7 @@ func (p *past) hasAllOf(other *past) bool {
 	hasShipped := slices.ContainsFunc(other.manifest.Tables, func(t *wire.ShippedTable) bool {
 		return slices.ContainsFunc(t.Windows, func(w *wire.RecoveryWindow) bool { return w.ElapsedMs > parent.ElapsedMs })
 	})
-	return !hasShipped && p.includes(parent.Line, parent.Round)
+	return !hasShipped && p.supersedes(parent.Line, parent.Round)
 }
 
 // ofLine returns what was shipped under one line, and nothing of those that have gone on from it. That is nil if the store has no manifest of it.

@@ -87,10 +87,17 @@ func (ps *Pasts) ListTimelines(ctx context.Context, request *wire.TimelinesReque
 		return list, nil
 	}
 	return list, ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		var theirs []string
 		for _, t := range list.Timelines {
-			if live := c.Shipping.Describe(t.TableId); t.Own && live != nil {
+			if !t.Own {
+				theirs = append(theirs, t.Table)
+			} else if live := c.Shipping.Describe(t.TableId); live != nil {
 				t.Tags = live.Tags
 			}
+		}
+		deleted := c.Backups.DeletedNames(theirs...)
+		for _, t := range list.Timelines {
+			t.DeletedHere = !t.Own && deleted[t.Table]
 		}
 		return nil
 	})
@@ -141,6 +148,9 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 	q := pointQuery{wanted: wanted, own: own}
 	var live *wire.Table
 	err = ps.m.decide(ctx, func(c *controller.Controller, _ time.Duration) (err error) {
+		if wanted.Line == 0 {
+			q.deleted = c.Backups.DeletedNames(wanted.Table)[wanted.Table]
+		}
 		if q.present, err = c.DescribeTable(wanted.Table); err == nil {
 			live = c.Shipping.Describe(q.present.Id).CloneVT()
 		}
@@ -187,6 +197,7 @@ func (ps *Pasts) FindRestorePoint(ctx context.Context, wanted *wire.RestorePoint
 type pointQuery struct {
 	wanted  *wire.RestorePoint
 	present *wire.Table // that has the name in this cluster, if any
+	deleted bool        // this cluster has deleted a table of that name, which may have had no history
 	own     *past
 }
 
@@ -234,7 +245,12 @@ func (q pointQuery) choose(others func(line uint64) ([]*past, error)) (candidate
 		return candidate{}, q.ambiguity(rivals)
 	}
 	for _, p := range append(rivals, pasts...) {
-		if len(p.byName[q.wanted.Table]) > 0 {
+		switch {
+		case len(p.byName[q.wanted.Table]) == 0:
+		case !p.own && q.wanted.Line == 0 && q.deleted:
+			return candidate{}, status.Errorf(codes.InvalidArgument, `this cluster has deleted a table %s, and has no history of it at that time. `+
+				`If you mean the one of cluster %s, give that to SourceCluster, or to "heatsink restore-all --from-cluster"`, q.wanted.Table, keyspace.Format(p.manifest.Line))
+		default:
 			return q.in(p)
 		}
 	}

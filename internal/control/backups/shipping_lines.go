@@ -60,7 +60,8 @@ func (s *Shipper) stored(ctx context.Context) (*wire.ShippingManifest, error) {
 	if len(marks) == 0 { // a cluster that has lost its nodes has the most need of its past
 		return last, nil
 	}
-	return s.inherit(ctx, last, marks)
+	last, _, err = s.inherit(ctx, last, marks)
+	return last, err
 }
 
 // open finds the manifest to go on from. After a founding that begins a new line.
@@ -97,7 +98,8 @@ func (s *Shipper) askMarks(ctx context.Context, sources []controller.Source) (ma
 }
 
 // inherit returns what is this cluster's of the latest manifest that the catalog or the partitions know of. Only they can tell it from its copy's.
-func (s *Shipper) inherit(ctx context.Context, ancestor *wire.ShippingManifest, marks []shipped.Marks) (*wire.ShippingManifest, error) {
+// It reports whether that manifest has more, which is the original's alone.
+func (s *Shipper) inherit(ctx context.Context, ancestor *wire.ShippingManifest, marks []shipped.Marks) (_ *wire.ShippingManifest, copied bool, _ error) {
 	lines := map[uint64]bool{}
 	for _, partition := range marks {
 		for _, m := range partition.OfLines {
@@ -107,7 +109,7 @@ func (s *Shipper) inherit(ctx context.Context, ancestor *wire.ShippingManifest, 
 	for _, line := range slices.Sorted(maps.Keys(lines)) {
 		m, err := s.store.Latest(ctx, line)
 		if err != nil && !errors.Is(err, archive.ErrDamaged) {
-			return nil, err
+			return nil, false, err
 		}
 		if m.GetRound() > ancestor.GetRound() {
 			ancestor = m
@@ -115,15 +117,15 @@ func (s *Shipper) inherit(ctx context.Context, ancestor *wire.ShippingManifest, 
 	}
 	if ancestor == nil && len(lines) > 0 { // a catalog that was lost doesn't know that the store has been used, but the partitions do
 		if err := s.m.checkUsed(ctx, ""); err != nil {
-			return nil, err
+			return nil, false, err
 		} else if len(s.deletions) > 0 { // a backup may have marked a bare mount point as used, and a new line would let them go
-			return nil, errors.New("the store lacks the history that the partitions have been shipped to. Is it mounted on the elected control process's machine?")
+			return nil, false, errors.New("the store lacks the history that the partitions have been shipped to. Is it mounted on the elected control process's machine?")
 		}
 	}
-	if ancestor = shipped.Shared(ancestor, marks); len(lines) > 0 {
+	if ancestor, copied = shipped.Shared(ancestor, marks); len(lines) > 0 {
 		s.inherited.Store(ancestor)
 	}
-	return ancestor, nil
+	return ancestor, copied, nil
 }
 
 func (s *Shipper) beginLine(ctx context.Context, ancestor *wire.ShippingManifest, sources []controller.Source) (*wire.ShippingManifest, error) {
@@ -131,7 +133,7 @@ func (s *Shipper) beginLine(ctx context.Context, ancestor *wire.ShippingManifest
 	if len(marks) == 0 && (trouble != nil || ancestor == nil) {
 		return nil, cmp.Or(trouble, errNothingToShip)
 	}
-	ancestor, err := s.inherit(ctx, ancestor, marks)
+	ancestor, copied, err := s.inherit(ctx, ancestor, marks)
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +143,14 @@ func (s *Shipper) beginLine(ctx context.Context, ancestor *wire.ShippingManifest
 	}
 	first := shipped.Follow(ancestor, line, round)
 	first.WrittenMs = s.date()
+	if copied {
+		if err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+			first.Ancestors[len(first.Ancestors)-1].Copied = c.Shipping.MayMarkCopies()
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
 	if err := errors.Join(s.m.store.MarkUsed(ctx), s.store.PutManifest(ctx, first)); err != nil {
 		return nil, err
 	}

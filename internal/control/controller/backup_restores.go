@@ -43,7 +43,7 @@ func (b *Backups) restoredTable(now time.Duration, wallMs int64, request *wire.R
 		tags = maps.Clone(old.Tags)
 	}
 	if tags[wire.StandbyTag] != "" && backup.Point != nil { // the tags are the latest, but this one describes the items
-		tags[wire.StandbyTag] = wire.StandbyStale
+		tags[wire.StandbyTag] = wire.StandbyRestored
 	}
 	indexes := slices.DeleteFunc(slices.Clone(old.Indexes), func(x *wire.Index) bool {
 		return request.Indexes != nil && !slices.Contains(request.Indexes.Names, x.Name)

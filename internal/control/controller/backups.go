@@ -226,6 +226,24 @@ func (b *Backups) HasHadTable(id uint64) bool {
 	return b.tables.byID[id] != nil || b.tables.deleted(id)
 }
 
+// DeletedNames returns those of the given names whose table this cluster is deleting, or remembers deleting.
+func (b *Backups) DeletedNames(names ...string) map[string]bool {
+	deleted := map[string]bool{}
+	if len(names) == 0 {
+		return deleted
+	}
+	for _, name := range names {
+		t := b.tables.byName[name]
+		deleted[name] = t != nil && t.Table.Status == wire.Table_DELETING
+	}
+	for _, t := range b.tables.buried {
+		if _, asked := deleted[t.Name]; asked {
+			deleted[t.Name] = true
+		}
+	}
+	return deleted
+}
+
 // PublishedAt returns the URL of the archive in which a backup was last published, if any.
 func (b *Backups) PublishedAt() string { return b.archive.GetUrl() }
 

@@ -137,7 +137,7 @@ func (s *Losses) voidImportRuns(t *table) {
 		if strings.HasPrefix(key, wire.ImportRunTag) {
 			delete(meta.Tags, key)
 			meta.Tags[strings.TrimSuffix(key, void)+void] = value
-		} else if key == wire.StandbyTag {
+		} else if key == wire.StandbyTag && value == wire.StandbyReady {
 			meta.Tags[key] = wire.StandbyStale
 		}
 	}

@@ -172,6 +172,9 @@ func (s *Shipping) Line() (line uint64, own bool) {
 // Parent returns the line from which that one goes on, for as long as it may have no manifest of its own, or else zero.
 func (s *Shipping) Parent() uint64 { return s.record.GetParent() }
 
+// MayMarkCopies reports whether every process can read a manifest which says that its line is a copy's.
+func (s *Shipping) MayMarkCopies() bool { return s.levels.allows(level.CopiedLines) }
+
 // BeginRound takes the line of the last manifest. It returns the founding's line, and a round that comes after any that it has begun, and after the one given.
 // Its commit is a fence: whoever is elected later will find the manifests that were written before it.
 func (s *Shipping) BeginRound(from, after uint64) (line, round uint64) {

@@ -131,7 +131,7 @@ func (r recoveryCalls) timelines(ctx context.Context, wanted *wire.TimelinesRequ
 		timelines = append(timelines, object{
 			"TableName": t.Table, "TableId": request.TableID(t.TableId), "CreationDateTime": epochSeconds(t.CreatedMs),
 			"Tags": t.Tags, "Windows": windows, "Ended": t.Ended, "TurnedOff": t.TurnedOff, "GoneAfter": t.GoneAfterS, "Listed": t.ListedS,
-			"Cluster": keyspace.Format(t.Line), "Own": t.Own,
+			"Cluster": keyspace.Format(t.Line), "Own": t.Own, "DeletedHere": t.DeletedHere,
 		})
 	}
 	clusters := []object{}

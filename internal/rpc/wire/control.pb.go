@@ -3313,6 +3313,7 @@ type Timeline struct {
 	ListedS       int64                  `protobuf:"varint,22,opt,name=listed_s,json=listedS,proto3" json:"listed_s,omitempty"`                                                    // likewise
 	Line          uint64                 `protobuf:"fixed64,7,opt,name=line,proto3" json:"line,omitempty"`                                                                         // of the cluster that had it
 	Own           bool                   `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`                                                                            // which is this one
+	DeletedHere   bool                   `protobuf:"varint,23,opt,name=deleted_here,json=deletedHere,proto3" json:"deleted_here,omitempty"`                                        // it is another's, and this one has deleted a table of that name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3420,6 +3421,13 @@ func (x *Timeline) GetLine() uint64 {
 func (x *Timeline) GetOwn() bool {
 	if x != nil {
 		return x.Own
+	}
+	return false
+}
+
+func (x *Timeline) GetDeletedHere() bool {
+	if x != nil {
+		return x.DeletedHere
 	}
 	return false
 }
@@ -5421,7 +5429,7 @@ const file_control_proto_rawDesc = "" +
 	"\tlast_link\x18\x06 \x01(\v2\x17.heatsink.v1.StoredPartR\blastLink\x12\x1d\n" +
 	"\n" +
 	"after_link\x18\a \x01(\x04R\tafterLink\x12\x16\n" +
-	"\x06lead_s\x18\xb0\t \x01(\x03R\x05leadS\"\xd2\x03\n" +
+	"\x06lead_s\x18\xb0\t \x01(\x03R\x05leadS\"\xf5\x03\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x06R\atableId\x126\n" +
@@ -5436,7 +5444,8 @@ const file_control_proto_rawDesc = "" +
 	"goneAfterS\x12\x19\n" +
 	"\blisted_s\x18\x16 \x01(\x03R\alistedS\x12\x12\n" +
 	"\x04line\x18\a \x01(\x06R\x04line\x12\x10\n" +
-	"\x03own\x18\b \x01(\bR\x03own\x1a8\n" +
+	"\x03own\x18\b \x01(\bR\x03own\x12!\n" +
+	"\fdeleted_here\x18\x17 \x01(\bR\vdeletedHere\x1a8\n" +
 	"\x06Window\x12\x17\n" +
 	"\afirst_s\x18\x01 \x01(\x03R\x06firstS\x12\x15\n" +
 	"\x06last_s\x18\x02 \x01(\x03R\x05lastS\x1a7\n" +

@@ -992,6 +992,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.ListedS = m.ListedS
 	r.Line = m.Line
 	r.Own = m.Own
+	r.DeletedHere = m.DeletedHere
 	if rhs := m.Windows; rhs != nil {
 		tmpContainer := make([]*Timeline_Window, len(rhs))
 		for k, v := range rhs {
@@ -3066,6 +3067,9 @@ func (this *Timeline) EqualVT(that *Timeline) bool {
 		return false
 	}
 	if this.ListedS != that.ListedS {
+		return false
+	}
+	if this.DeletedHere != that.DeletedHere {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6894,6 +6898,18 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletedHere {
+		i--
+		if m.DeletedHere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.ListedS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListedS))
 		i--
@@ -9801,6 +9817,9 @@ func (m *Timeline) SizeVT() (n int) {
 	}
 	if m.ListedS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListedS))
+	}
+	if m.DeletedHere {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18299,6 +18318,26 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedHere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeletedHere = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

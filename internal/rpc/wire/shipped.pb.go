@@ -282,6 +282,7 @@ type Ancestor struct {
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	ElapsedMs     uint64                 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	Pruned        map[uint32]uint64      `protobuf:"bytes,4,rep,name=pruned,proto3" json:"pruned,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // as in ShippingManifest
+	Copied        bool                   `protobuf:"varint,5,opt,name=copied,proto3" json:"copied,omitempty"`                                                                            // the line began on disks from before that manifest, which therefore stays another cluster's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *Ancestor) GetPruned() map[uint32]uint64 {
 		return x.Pruned
 	}
 	return nil
+}
+
+func (x *Ancestor) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 // A ShippedTable is what the store has of one table.
@@ -1014,13 +1022,14 @@ const file_shipped_proto_rawDesc = "" +
 	"\n" +
 	"untimed_ms\x18\x05 \x01(\x04R\tuntimedMs\x12\x1d\n" +
 	"\n" +
-	"resumed_ms\x18\x06 \x01(\x04R\tresumedMs\"\xc9\x01\n" +
+	"resumed_ms\x18\x06 \x01(\x04R\tresumedMs\"\xe1\x01\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x03 \x01(\x04R\telapsedMs\x129\n" +
-	"\x06pruned\x18\x04 \x03(\v2!.heatsink.v1.Ancestor.PrunedEntryR\x06pruned\x1a9\n" +
+	"\x06pruned\x18\x04 \x03(\v2!.heatsink.v1.Ancestor.PrunedEntryR\x06pruned\x12\x16\n" +
+	"\x06copied\x18\x05 \x01(\bR\x06copied\x1a9\n" +
 	"\vPrunedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfc\x03\n" +

@@ -98,6 +98,7 @@ func (m *Ancestor) CloneVT() *Ancestor {
 	r.Line = m.Line
 	r.Round = m.Round
 	r.ElapsedMs = m.ElapsedMs
+	r.Copied = m.Copied
 	if rhs := m.Pruned; rhs != nil {
 		tmpContainer := make(map[uint32]uint64, len(rhs))
 		for k, v := range rhs {
@@ -460,6 +461,9 @@ func (this *Ancestor) EqualVT(that *Ancestor) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Copied != that.Copied {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1024,6 +1028,16 @@ func (m *Ancestor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Copied {
+		i--
+		if m.Copied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Pruned) > 0 {
 		for k := range m.Pruned {
@@ -1767,6 +1781,9 @@ func (m *Ancestor) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.Copied {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2748,6 +2765,26 @@ func (m *Ancestor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Pruned[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Copied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

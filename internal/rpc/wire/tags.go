@@ -30,8 +30,9 @@ const (
 
 // The values of StandbyTag, which a table has once it has been copied and verified.
 const (
-	StandbyReady = "ready"
-	StandbyStale = "stale" // it has missed changes since
+	StandbyReady    = "ready"
+	StandbyStale    = "stale"    // it has missed changes since
+	StandbyRestored = "restored" // to a time, which may have been during its first copy
 )
 
 // ClosedTag makes a table refuse every write, whatever its value. A cutover gives it to the table that is left behind.

@@ -80,6 +80,7 @@ const (
 	// Backups and restores.
 	SetMakers   Level = 6 // a backup set says which cluster made it
 	ParentLines Level = 6 // the catalog remembers its last line of manifests until the next has one
+	CopiedLines Level = 6 // a line of manifests says that it began on old copies of its ancestor's disks
 
 	// Deletions.
 	ClosingTables Level = 6 // a deletion waits for the table's history
@@ -184,9 +185,9 @@ var introduced = map[Level][]string{
 		"Ping.clock_us", "Ping.clock_setting", "NodeReport.clock", "NodeReportAck.clock", "Changes.clock", "Shipment.clock_setting", "HistoryResult.clock_setting", "ClusterStatus.clock_disputed_ms",
 
 		// Backups and restores.
-		"BackupSet.line", "BackupSet.control", "ShippingRecord.parent",
+		"BackupSet.line", "BackupSet.control", "ShippingRecord.parent", "Ancestor.copied",
 		// Which cluster is meant. These need no gate: the catalog has nothing of them, and release 0.5 does without.
-		"TimelinesRequest.line", "TimelineList.clusters", "Transfer.line", "Transfer.round",
+		"TimelinesRequest.line", "TimelineList.clusters", "Timeline.deleted_here", "Transfer.line", "Transfer.round",
 
 		// Deletions.
 		"Table.closing", "ShipOrder.frees_room",
