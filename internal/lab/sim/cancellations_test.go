@@ -9,7 +9,6 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -186,9 +185,6 @@ func TestATokenInAnotherTableIsAnotherTransaction(t *testing.T) {
 }
 
 func TestATransactionThatGotAMismatchNeverCommits(t *testing.T) {
-	if knownbug.Fails(t, "D1132", `\[.*\]: got COMMITTED, want MISMATCH`) {
-		return
-	}
 	t.Run("its key is announced", func(t *testing.T) {
 		playMarket(t, 1000, func(m market) {
 			w, c, holdings := m.w, m.w.control, []holding{{"players", eventPrefix + "x"}}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -18,19 +19,31 @@ type bar struct {
 	refusal    wire.Refusal // zero if there is no bar
 	untilMs    int64
 	batchItems uint32 // batches of so many items or more are refused at any date, unless it is zero
+	// mismatched has the digests of the transactions that were told that another has their token. That one may yet come to this item, and is served.
+	mismatched []uint64
 }
+
+// maxMismatched bounds a bar's record. Once so many have reused a token on one item, all that has no result there is a mismatch.
+const maxMismatched = 16
 
 // barMark is set in the record of a bar, above the bits of its units. The record's result is then the bar.
 const barMark = 1 << 33
 
 func (b bar) encode() []byte {
-	return append(binary.BigEndian.AppendUint64(nil, uint64(b.untilMs)), byte(b.refusal), byte(b.batchItems))
+	result := append(binary.BigEndian.AppendUint64(nil, uint64(b.untilMs)), byte(b.refusal), byte(b.batchItems))
+	for _, digest := range b.mismatched {
+		result = binary.BigEndian.AppendUint64(result, digest)
+	}
+	return result
 }
 
 func decodeBar(result []byte) bar {
 	b := bar{refusal: wire.Refusal(result[8]), untilMs: int64(binary.BigEndian.Uint64(result))}
 	if len(result) > 9 { // release 0.3 wrote none
 		b.batchItems = uint32(result[9])
+		for digest := range slices.Chunk(result[10:], 8) {
+			b.mismatched = append(b.mismatched, binary.BigEndian.Uint64(digest))
+		}
 	}
 	return b
 }
@@ -39,13 +52,19 @@ func (b bar) stops(write *wire.Request) bool {
 	return b.refusal != 0 && (write.SignedMs <= b.untilMs || b.batchItems != 0 && write.BatchItems >= b.batchItems)
 }
 
+func (b bar) mismatches(digest uint64) bool {
+	return len(b.mismatched) >= maxMismatched || slices.Contains(b.mismatched, digest)
+}
+
 // join returns a bar that stops all that either does.
 func (b bar) join(other bar) bar {
 	items := cmp.Or(min(b.batchItems, other.batchItems), b.batchItems, other.batchItems)
+	mismatched := slices.Concat(b.mismatched, other.mismatched)
+	slices.Sort(mismatched)
 	if b.refusal == 0 || b.untilMs < other.untilMs {
 		b = other
 	}
-	b.batchItems = items
+	b.batchItems, b.mismatched = items, slices.Compact(mismatched)
 	return b
 }
 
@@ -71,7 +90,7 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 		e.Body = written
 		return e
 	} else if found {
-		if bytes.Equal(first.Body, mismatch) && q.hasPlainDigest(disk, b) {
+		if bytes.Equal(first.Body, mismatch) && (old.mismatches(q.digest) || q.hasPlainDigest(disk, b)) {
 			first.Body = otherTransaction
 		}
 		return Evaluation{Outcome: first, Effort: lookupEffort}
@@ -82,8 +101,10 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 	if len(req.BarResult) > 0 {
 		return Evaluation{Command: b.command(q, req, 0, req.BarResult), Effort: lookupEffort}
 	}
-	asked := bar{req.Bar, req.SignedMs, req.BatchItems}
-	if req.BarAnyDate {
+	asked := bar{refusal: req.Bar, untilMs: req.SignedMs, batchItems: req.BatchItems}
+	if req.BarDigest {
+		asked.untilMs, asked.mismatched = math.MinInt64, []uint64{req.Digest}
+	} else if req.BarAnyDate {
 		asked.untilMs = math.MaxInt64
 	}
 	cmd := b.command(q, req, 0, old.join(asked).encode())

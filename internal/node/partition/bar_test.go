@@ -79,3 +79,31 @@ func TestACopyOfALateRetryNeverAppliesThoughOnlyItsBarArrived(t *testing.T) {
 	}
 	expect(t, tb.do(retry), string(errStale))
 }
+
+// barDigest bars the write's digest, as a transaction does whose token is taken.
+func (t *table) barDigest(w write) *wire.Reply {
+	req := w.request()
+	req.Kind, req.Body, req.Bar, req.BarDigest, req.Digest = wire.Request_PROBE, nil, wire.Refusal_BUSY, true, wire.WriteDigest(req.Body)
+	return &wire.Reply{Body: t.serve(req).Body}
+}
+
+func TestABarredDigestIsAMismatchAndSparesTheTokensOwner(t *testing.T) {
+	for _, others := range []int{1, maxMismatched - 1, maxMismatched} {
+		tb := newTable()
+		owner, other := increment(key).as("a"), func(i int) write { return put(key, number("n", int64(i))).as("a").signed(tb.now()) }
+		mismatched := func(w write) bool { return strings.HasPrefix(tb.do(w), "MISMATCH") }
+		for i := range others {
+			expect(t, len(tb.barDigest(other(i)).Body), 0)
+		}
+		tb.wait(12 * time.Minute) // after which records go to the other volume
+		tb.bar(owner.signed(tb.now()))
+		tb.wait(time.Second)
+		tb.split(hashOf(key))
+		for i := range others {
+			expect(t, mismatched(other(i)), true)
+			expect(t, tb.barDigest(other(i)).TokenIsTaken(), true)
+		}
+		expect(t, mismatched(owner.signed(tb.now())), others == maxMismatched)
+		expect(t, mismatched(other(0)), true)
+	}
+}

@@ -109,7 +109,7 @@ func volumeSpan(desc *wire.Descriptor, volume uint32) store.Span {
 	return store.Hashes(volumePrefix(desc.Table, volume), desc.Range())
 }
 
-// recall returns the ID's result if it has one, and otherwise any bar.
+// recall returns the ID's result if it has one, and otherwise any bar. A mismatch that a bar holds counts as a result.
 func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, barred bar) {
 	for i, inUse := range b.inUse {
 		if !inUse {
@@ -128,6 +128,9 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 		default:
 			return Outcome{Body: result, Units: uint32(units), Replayed: true}, true, bar{}
 		}
+	}
+	if barred.mismatches(q.digest) {
+		return Outcome{Body: mismatch, Replayed: true}, true, barred
 	}
 	return Outcome{}, false, barred
 }

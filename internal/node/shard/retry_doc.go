@@ -82,6 +82,8 @@ package shard
 // A transaction commits on all its items or on none, so bars on four items of each table are enough. A leader logs 256 bars a
 // second for calls that have paid for no item, and beyond that those calls get a 503.
 //
+// A transaction whose token is claimed by another bars its own digest at one of its items, so the token's owner is still served.
+//
 // # Obstacles
 //
 // An obstacle is a reason for a rejection that another attempt may not meet: a missing table, an item that doesn't fit its

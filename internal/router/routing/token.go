@@ -102,10 +102,36 @@ func (a *attempt) decideIfClaimed() {
 	switch {
 	case a.claim.awaited > 0:
 		a.claim.then = a.decideIfClaimed
-	case a.claim.taken: // an earlier attempt may have gone without a claim, and committed
+	case a.claim.taken:
 		a.abort()
-		a.denyUnlessSeen(a.done(wire.TransactionResult_MISMATCH, false))
+		a.mismatchUnlessSeen(a.deciders[0])
 	default:
 		a.decide()
 	}
+}
+
+// mismatchUnlessSeen ends a transaction whose token is another's. Other attempts may go without a claim: an earlier one may have committed,
+// and a later one must not. None can do without any of the items, so a bar on one settles both. This attempt must not have locked that one.
+func (t *transaction) mismatchUnlessSeen(p *part) {
+	mismatch := t.done(wire.TransactionResult_MISMATCH, false)
+	if !t.Gate.Allows(level.FinalMismatches) {
+		t.denyUnlessSeen(mismatch)
+		return
+	}
+	bar := &wire.Request{
+		Kind: wire.Request_PROBE, Hash: p.req.Hash, Key: p.req.Key, RequestId: p.req.RequestId, SignedMs: p.req.SignedMs, RandomId: p.req.RandomId,
+		Bar: wire.Refusal_BUSY, BarDigest: true, BarUnpaid: true, Digest: t.digest,
+	}
+	t.send(p, bar, t.deadline, func(reply *wire.Reply) {
+		switch {
+		case reply.Status == wire.Reply_NO_TABLE:
+			t.end(blame(p, reply))
+		case reply.Status != wire.Reply_DONE:
+			t.end(blame(p, unasked))
+		case len(reply.Body) == 0 || reply.TokenIsTaken():
+			t.end(mismatch)
+		default:
+			t.consult(p)
+		}
+	})
 }

@@ -544,6 +544,7 @@ type Request struct {
 	BatchItems  uint32    `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"`         // of a batch's write: how many items the batch has. Of its read: how many it has under this key. Of a bar: it stops batches of so many or more, whatever their dates
 	BarUnpaid   bool      `protobuf:"varint,600,opt,name=bar_unpaid,json=barUnpaid,proto3" json:"bar_unpaid,omitempty"`           // no item of its call has been admitted, so no budget bounds such bars
 	BarResult   []byte    `protobuf:"bytes,601,opt,name=bar_result,json=barResult,proto3" json:"bar_result,omitempty"`            // a WriteResult that is to be recorded under the digest, in place of the bar
+	BarDigest   bool      `protobuf:"varint,602,opt,name=bar_digest,json=barDigest,proto3" json:"bar_digest,omitempty"`           // the bar stops only the transaction with this digest, at any date, and answers it with a mismatch
 	HasTwin     bool      `protobuf:"varint,95,opt,name=has_twin,json=hasTwin,proto3" json:"has_twin,omitempty"`                  // with a bar_result: its router sends an equal probe next, and waits for that too. So this one may be answered once it has been proposed
 	Digest      uint64    `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                  // with a bar: the WriteDigest of the write to bar, or its transaction's digest. If the ID's result is that write's success, the answer is WRITTEN
 	Renews      uint64    `protobuf:"fixed64,64,opt,name=renews,proto3" json:"renews,omitempty"`                                  // for a probe with a key: this attempt at a transaction is still under way, so its lock on the item isn't stale
@@ -722,6 +723,13 @@ func (x *Request) GetBarResult() []byte {
 		return x.BarResult
 	}
 	return nil
+}
+
+func (x *Request) GetBarDigest() bool {
+	if x != nil {
+		return x.BarDigest
+	}
+	return false
 }
 
 func (x *Request) GetHasTwin() bool {
@@ -1434,7 +1442,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe2\r\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x82\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1455,7 +1463,9 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"bar_unpaid\x18\xd8\x04 \x01(\bR\tbarUnpaid\x12\x1e\n" +
 	"\n" +
-	"bar_result\x18\xd9\x04 \x01(\fR\tbarResult\x12\x19\n" +
+	"bar_result\x18\xd9\x04 \x01(\fR\tbarResult\x12\x1e\n" +
+	"\n" +
+	"bar_digest\x18\xda\x04 \x01(\bR\tbarDigest\x12\x19\n" +
 	"\bhas_twin\x18_ \x01(\bR\ahasTwin\x12\x16\n" +
 	"\x06digest\x184 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06renews\x18@ \x01(\x06R\x06renews\x12\"\n" +

@@ -136,6 +136,7 @@ func (m *Request) CloneVT() *Request {
 	r.BarAnyDate = m.BarAnyDate
 	r.BatchItems = m.BatchItems
 	r.BarUnpaid = m.BarUnpaid
+	r.BarDigest = m.BarDigest
 	r.HasTwin = m.HasTwin
 	r.Digest = m.Digest
 	r.Renews = m.Renews
@@ -694,6 +695,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if string(this.BarResult) != string(that.BarResult) {
 		return false
 	}
+	if this.BarDigest != that.BarDigest {
+		return false
+	}
 	if this.Importer != that.Importer {
 		return false
 	}
@@ -1237,6 +1241,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x32
 		i--
 		dAtA[i] = 0xd1
+	}
+	if m.BarDigest {
+		i--
+		if m.BarDigest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.BarResult) > 0 {
 		i -= len(m.BarResult)
@@ -2429,6 +2445,9 @@ func (m *Request) SizeVT() (n int) {
 	l = len(m.BarResult)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BarDigest {
+		n += 3
 	}
 	if m.Importer != 0 {
 		n += 10
@@ -4538,6 +4557,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.BarResult = []byte{}
 			}
 			iNdEx = postIndex
+		case 602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BarDigest = bool(v != 0)
 		case 810:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Importer", wireType)

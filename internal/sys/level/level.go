@@ -68,6 +68,9 @@ const (
 	WholeReads   Level = 6 // a page takes one read in each partition, and pays its ceiling in instalments
 	Holdings     Level = 6 // a history knows which rows in other partitions its trims have outlived
 
+	// Tokens.
+	FinalMismatches Level = 6 // a bar can stop one transaction under a token, and spare the others
+
 	// Disputes.
 	DisputedEntries Level = 6 // a global index marks the entries of a disputed item
 
@@ -172,6 +175,9 @@ var introduced = map[Level][]string{
 		// Denials and reads.
 		"DenialsCommand.Block.has_tries", "INSTALMENT", "ReadResult.owed_units",
 		"HistoryState.former", "HistoryState.outlived_us", "HistoryResult.outlived",
+
+		// Tokens.
+		"Request.bar_digest",
 
 		// Routers' reports, which need no gate: nothing of them is stored, and release 0.5 does without.
 		"MemberReport.cut_off", "MemberReport.unanswered", "MemberReport.unanswered_ms",
