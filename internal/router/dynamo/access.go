@@ -137,7 +137,13 @@ func (c *call) checkDate(signedAt time.Time) error {
 	case !now.Checked:
 		return errDateUnknown
 	}
-	return obstacle(kindInvalidSignature, sentence(err.Error())) // an earlier attempt may have been in time, and an early one's copy may be
+	rejected := obstacle(kindInvalidSignature, sentence(err.Error())) // an earlier attempt may have been in time
+	if errors.Is(err, sigv4.ErrPremature) && c.route != nil && (c.route.needs == Write || c.route.changes) {
+		// Once its date has come, a copy is like any request from a right clock. The error stays DynamoDB's, since SDKs set their clocks by that.
+		rejected.unknown = true
+		rejected.message += ". Its outcome is unknown: a copy of this request can still take effect when that date comes"
+	}
+	return rejected
 }
 
 var errWrongSecret = signatureFailure(sigv4.ErrMismatch)

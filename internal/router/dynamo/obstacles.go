@@ -42,7 +42,7 @@ func admitDoubt(c *call, f *failure) *failure {
 	case isSDKRetry(c):
 		_, kind, _ := strings.Cut(f.kind, "#")
 		return errUnknown("An earlier attempt at this write may have taken effect, and that can't be checked, because this one met an obstacle. " + kind + ": " + cause)
-	case attemptOf(&c.http.Header) == firstAttempt || !mayRepeat(c):
+	case f.unknown || attemptOf(&c.http.Header) == firstAttempt || !mayRepeat(c):
 		return f
 	}
 	reminder := *f

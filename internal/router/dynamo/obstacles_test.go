@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/clock"
 )
 
 func sdkAttempt(count string) []string {
@@ -41,10 +39,6 @@ func TestAnObstacleIsNoProofThatAWriteHadNoEffect(t *testing.T) {
 		"a denied key":    {"players", "AccessDeniedException", func(d *door) *door { return d.as(&wire.AccessKey{Tables: []string{"bags"}, Write: true}) }},
 		"a date that has passed": {"players", "InvalidSignatureException", func(d *door) *door {
 			d.skew = -time.Hour
-			return d
-		}},
-		"a date that has yet to come": {"players", "InvalidSignatureException", func(d *door) *door {
-			d.skew = time.Hour
 			return d
 		}},
 		"a revoked key": {"players", "UnrecognizedClientException", func(d *door) *door {
@@ -181,18 +175,40 @@ func TestABatchIsNotThrottledOnTheWordOfADeletedTable(t *testing.T) {
 	}
 }
 
-func TestAWriteThatWasRejectedForAnEarlySignatureIsNeverStored(t *testing.T) {
-	if knownbug.Fails(t, "D1133", `a copy of the rejected write was stored`) {
-		return
+// Nothing stops a copy once its date has come.
+func TestAWriteWithAnEarlySignatureIsUnknown(t *testing.T) {
+	const outcome, warning = "X-Heatsink-Outcome", "can still take effect"
+	changes := writesTo("players")
+	changes["DeleteTable"] = `{'TableName':'players'}`
+	for change, body := range changes {
+		t.Run(change, func(t *testing.T) {
+			d := openDoor(t)
+			call, _, _ := strings.Cut(change, " ")
+			d.skew = time.Hour
+			for _, headers := range [][]string{sdkAttempt("1"), {ownIDHeader, "mine"}, nil} {
+				early := d.call(call, body, headers...).fails(400, "InvalidSignatureException", warning).has(outcome, "unknown")
+				if strings.Contains(early.body, "no effect") {
+					t.Errorf("got %s", early.body)
+				}
+			}
+			if call != "DeleteTable" {
+				d.call(call, body, sdkAttempt("2")...).fails(500, "InternalServerError", warning).has(outcome, "unknown")
+			}
+			d.skew = -time.Hour // and that stays so
+			d.call(call, body, sdkAttempt("1")...).fails(400, "InvalidSignatureException", "expired").has(outcome, "")
+		})
 	}
-	d := openDoor(t)
-	var signed http.Header
-	d.skew, d.alter = time.Hour, func(r *http.Request) { signed = r.Header.Clone() }
-	d.call("PutItem", putAnn, sdkAttempt("1")...).fails(400, "InvalidSignatureException", "not yet current")
+}
 
-	d.date.Hear(clock.Now(), clock.Now(), time.Now().Add(time.Hour).UnixMilli(), 0) // an hour passes
-	d.alter = func(r *http.Request) { r.Header = signed }
-	if d.call("PutItem", putAnn).status == http.StatusOK {
-		t.Error("a copy of the rejected write was stored")
+func TestAnSDKCanCorrectItsClockByTheAnswerToAnEarlySignature(t *testing.T) {
+	d := openDoor(t)
+	d.skew = time.Hour
+	d.call("GetItem", getAnn).fails(400, "InvalidSignatureException", "not yet current").has("X-Heatsink-Outcome", "")
+	early := d.call("PutItem", putAnn, sdkAttempt("1")...).fails(400, "InvalidSignatureException", "Signature not yet current")
+	date, err := http.ParseTime(early.header.Get("Date"))
+	if err != nil {
+		t.Fatal(err)
 	}
+	d.skew = time.Until(date)
+	d.call("PutItem", putAnn, sdkAttempt("2")...).is(`{}`)
 }

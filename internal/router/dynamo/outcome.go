@@ -82,6 +82,7 @@ type failure struct {
 	item          item.Item    // of a failed condition, if it was asked for
 	reasons       cancellation // of a transaction
 	obstacle      bool         // see obstacle
+	unknown       bool         // whatever its status, it doesn't say that the request has no effect
 }
 
 func (f *failure) Error() string { return f.message }
@@ -91,7 +92,7 @@ func rejection(kind, message string) *failure {
 }
 
 func errUnknown(why string) *failure {
-	return &failure{status: http.StatusInternalServerError, kind: kindInternal, message: why}
+	return &failure{status: http.StatusInternalServerError, kind: kindInternal, message: why, unknown: true}
 }
 
 // errUnreadable is for a request that httpd gave up on. Unless the request was at fault, it may be sent again.
@@ -249,12 +250,12 @@ func (c *call) fail(f *failure) outcome {
 		f.reasons.putIn(c)
 	}
 	c.put("}")
-	switch f.kind {
-	case kindCancelled:
+	switch {
+	case f.kind == kindCancelled:
 		return f.reasons.outcome()
-	case kindConditionFailed:
+	case f.kind == kindConditionFailed:
 		return done
-	case kindInternal:
+	case f.unknown:
 		httpd.AddField(c.http, "X-Heatsink-Outcome", outcomeNames[unknown])
 		addNumber(c.http, retryAfterField, defaultRetryAfterMs)
 		return unknown
