@@ -9,7 +9,7 @@ import (
 
 var (
 	// telling matches a line that names a failed test, a crash, a race, or a test that was running at a timeout.
-	telling = regexp.MustCompile(`^(--- FAIL: |FAIL\s.*failed\]|panic: |fatal error: |WARNING: DATA RACE|Test\S+ \([0-9hms]+\)$)`)
+	telling = regexp.MustCompile(`^(--- FAIL: |FAIL\s.*failed\]|panic: |fatal error: |WARNING: DATA RACE|\S+ has exited \(|Test\S+ \([0-9hms]+\)$)`)
 	// message matches one that a test or a compiler wrote. Package testing prints an error just like a line of the log.
 	message = regexp.MustCompile(`^\S+\.go:[0-9:]+ `)
 )

@@ -62,7 +62,14 @@ func Start(t *testing.T, cfg cluster.Config, shape client.Table) *torture.Rig {
 	cfg.Binary, cfg.Dir, cfg.Routers, shape.Name = cmp.Or(cfg.Binary, clustertest.Binary(t)), Evidence(t), 3, Table
 	rig, err := torture.Start(Patiently(t), cfg, Seed())
 	Check(t, err)
-	t.Cleanup(rig.Close)
+	t.Cleanup(func() {
+		if t.Failed() { // or a crash, as for a data race, would show only as what the others can't do without that member
+			if err := rig.Machines.Crashed(); err != nil {
+				fmt.Fprintln(t.Output(), err) // no error of its own, since a marked test may expect the crash
+			}
+		}
+		rig.Close()
+	})
 	Check(t, rig.AddTable(t.Context(), shape))
 	Check(t, rig.AwaitHealth(t.Context()))
 	return rig

@@ -144,10 +144,8 @@ func (e *Engine) Free() int64 { return e.room.free.Load() }
 // Space returns about how the disk is used. It may read the disk.
 func (e *Engine) Space() store.Space {
 	const largest = 1 << 50 // for a file system that can't tell
-	all := store.Under(store.Log.Key())
-	logs, err := e.db.EstimateDiskUsage(all.Start, all.End)
-	e.check(err)
-	return store.Space{Stored: int64(e.Metrics().DiskSpaceUsage()), Logs: int64(logs), Room: min(e.room.look(), largest) - e.room.reserve}
+	logs := usageOf(e.db, store.Under(store.Log.Key()))
+	return store.Space{Stored: int64(e.Metrics().DiskSpaceUsage()), Logs: logs, Room: min(e.room.look(), largest) - e.room.reserve}
 }
 
 // HistoryRoom returns how large one table's history may be before it counts as filling the disk. That falls with the room that is
