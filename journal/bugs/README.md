@@ -104,7 +104,8 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1301](d1301-a-broken-answer-passes-for-the-file.md) | an import took an answer that broke off for the whole file | fixed |
 | [D1302](d1302-damaged-utf-16-is-imported.md) | damaged UTF-16 was imported without an error | fixed |
 | [D1303](d1303-a-false-map-deletes-the-true-leader.md) | a false map had control delete a partition's true replicas | fixed |
-| [D1360](d1360-an-index-omits-a-disputed-item.md) | a global index can still omit a disputed item | open |
+| [D1360](d1360-an-index-omits-a-disputed-item.md) | a global index could still omit a disputed item | fixed |
+| [H1500](h1500-two-marks-crash-the-feed.md) | a dispute whose copies had different keys in a global index crashed each leader of its partition | fixed |
 | [D1304](d1304-a-backup-hides-a-bare-mount-point.md) | a backup in a bare mount point let a waiting deletion go | fixed |
 | [D1305](d1305-empty-folders-end-a-deletion.md) | two nodes that started on empty folders let a waiting deletion go | fixed |
 

@@ -6,6 +6,6 @@
 
 **Fix.** From level 6 it also files a record for each copy's entry in each global index, whose row is the mark of a dispute. The index stores that, counts it as no item, and refuses the reads that come to it. The choice already removed every copy's entry, and so removes the marks. Deleting the entries instead would have needed no level, but the index would then answer that the item doesn't exist.
 
-An index keeps one entry for an item under a partition key. So of two copies that differ only in the index's sort key, one place is marked, and a query of the other alone finds nothing. Disputes that began before level 6 have no marks, and an index that is created during one lacks the item until the choice.
+This first fix [missed two cases](d1360-an-index-omits-a-disputed-item.md), and [crashed the feed](h1500-two-marks-crash-the-feed.md) in a third.
 
 **Test.** `TestAGlobalIndexRefusesADisputedItemUntilTheChoice`

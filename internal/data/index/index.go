@@ -11,6 +11,7 @@ package index
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"heatsink/internal/data/item"
@@ -104,6 +105,17 @@ func Cut(entry item.Key) (partition item.Key, order, rest []byte) {
 	partition = entry.Partition()
 	end := len(partition) + bytes.Index(entry[len(partition):], separator) + len(separator)
 	return partition, entry[len(partition):end:end], entry[end:]
+}
+
+// Orders takes any number of them, one after another, and yields each.
+func Orders(joined []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for order := range bytes.SplitAfterSeq(joined, separator) {
+			if len(order) > 0 && !yield(order) {
+				return
+			}
+		}
+	}
 }
 
 // ItemKey returns the key of the item that a local index's entry is for.

@@ -110,7 +110,7 @@ func (s *Source) continueStep(now time.Duration) {
 	w, st := &s.walk, s.walk.step
 	backlog, index := &st.sender.backlog, st.sender.feed.Table
 	for room := portionBytes; len(st.Records) > 0 && room > 0; st.Records = st.Records[1:] {
-		if r := st.Records[0]; !st.overtaken[string(r.Change.Item)] && !backlog.has(r.Change.Item) {
+		if r := st.Records[0]; !st.overtaken[string(r.Change.Item)] && (r.Marks() || !backlog.has(r.Change.Item)) { // an item can have several marks
 			c := backlog.add(now, s, r)
 			c.setOwed(true)
 			room -= c.bytes()

@@ -36,6 +36,9 @@ type change struct {
 
 func (c *change) removes() bool { return len(c.Change.Order) == 0 }
 
+// clears reports whether it leaves the item with no entry that a read could return under its key. So it need wait for no other.
+func (c *change) clears() bool { return c.removes() || c.Marks() }
+
 func (c *change) bytes() int {
 	return changeOverhead + len(c.Key) + len(c.Change.Item) + len(c.Change.Order) + len(c.Change.Row)
 }
@@ -63,7 +66,7 @@ type lane struct {
 
 func (l *lane) oldest() *change { return l.changes.Front().Value.(*change) }
 
-// itemChanges sums up the changes of one item. It can be given an entry under only one key, and the others remove it.
+// itemChanges sums up the changes of one item. It can be given an entry under only one key, and the others remove it, or mark it as disputed.
 type itemChanges struct {
 	entry    *change
 	removals int
@@ -111,7 +114,7 @@ func (b *backlog) add(now time.Duration, s *Source, r partition.Record) *change 
 	case c.removes() && !c.exposed: // it came and went unseen
 		b.finish(now, c)
 		return nil
-	case c.removes() || b.items[at.item].removals == 0:
+	case c.clears() || b.items[at.item].removals == 0:
 		b.enqueue(now, c)
 	default:
 		b.dequeue(c)
@@ -123,7 +126,7 @@ func (b *backlog) add(now time.Duration, s *Source, r partition.Record) *change 
 func (b *backlog) count(c *change, sign int) {
 	it := b.items[string(c.Change.Item)]
 	switch {
-	case c.removes():
+	case c.clears():
 		it.removals += sign
 	case sign < 0:
 		it.entry = nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const tableID, indexID = 7, 9
@@ -268,5 +270,45 @@ func TestABackfillReadsLargeItemsInSeveralPartsAndHeedsAWriteBetweenThem(t *test
 	}
 	if len(r.taken) != players+2 || counts["+0"]+counts[fmt.Sprint("+", players-1)] != 0 || counts["+-1"] != 1 || counts["+-2"] != 1 {
 		t.Errorf("the index took %d changes: %v", len(r.taken), counts)
+	}
+}
+
+// dispute has a player's replicas differ on its guild. Each copy's node is named after that.
+func (r *rig) dispute(player int, guilds ...int) {
+	d := new(wire.Dispute)
+	for _, guild := range guilds {
+		it := item.Item{}.With(item.Attribute{Name: "guild", Value: item.Int(int64(guild))}, item.Attribute{Name: "player", Value: item.Int(int64(player))})
+		d.Copies = append(d.Copies, &wire.Dispute_Copy{Item: it, Nodes: []string{fmt.Sprint(guild)}})
+	}
+	found := []*wire.Stretch_Item{{Place: partition.Place(tableID, uint64(player), keyOf(player)), Dispute: d}}
+	r.apply(&wire.Command{Level: uint32(level.DisputedEntries), Kind: &wire.Command_Dispute{Dispute: partition.BeginDisputes(r.state, found, true)}})
+}
+
+func (r *rig) choose(player, guild int) {
+	at := partition.Place(tableID, uint64(player), keyOf(player))
+	end := partition.EndDispute(r.state, at, partition.DisputeAt(r.disk, at), fmt.Sprint(guild))
+	r.apply(&wire.Command{Kind: &wire.Command_Dispute{Dispute: &wire.DisputeCommand{Fence: r.state.Fence, Items: []*wire.DisputeCommand_Item{end}}}})
+}
+
+func TestEachCopyOfADisputedItemIsMarkedWheneverTheIndexIsMade(t *testing.T) {
+	for name, indexFirst := range map[string]bool{"before": true, "meanwhile": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig().setIndex(indexFirst)
+			took := func(want string) {
+				t.Helper()
+				r.wait(3 * time.Second)
+				slices.Sort(r.taken)
+				if got := fmt.Sprint(r.taken); got != want || r.records() > 0 || !partition.FeedStatuses(r.state)[0].Filled {
+					t.Errorf("the index took %s, not %s, and %d records are left", got, want, r.records())
+				}
+				r.taken = nil
+			}
+			r.join(1, 5, 0)
+			r.dispute(1, 5, 6, 7)
+			r.setIndex(true) // or else a new leader reads the records
+			took("[+5 +6 +7]")
+			r.choose(1, 6)
+			took("[+6 -5 -7]")
+		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A backfill walks the items that are older than a global index. Their entries go straight to the index and
@@ -26,7 +27,7 @@ func BackfillPosition(st *wire.PartitionState, index uint64) []byte {
 	if b := backfillOf(st, index); b != nil {
 		return b.Next
 	}
-	if st.Items == 0 && st.Census == nil && !st.Settings.Restoring {
+	if st.Items == 0 && st.Census == nil && !st.Settings.Restoring && !st.Comparison.GetHadDisputes() { // no count includes a disputed item
 		return nil
 	}
 	return familySpan(store.Items, st.Desc).Start
@@ -60,12 +61,13 @@ type BackfillStep struct {
 	items        store.Span
 	seed         keyspace.Seed
 	layout       layout
+	marks        bool // the index can be told of disputed items
 	reads, bytes int
 }
 
 // NextBackfillStep returns the step that begins at a position.
 func NextBackfillStep(st *wire.PartitionState, f *wire.Feed, position []byte) *BackfillStep {
-	s := &BackfillStep{Next: position, items: familySpan(store.Items, st.Desc)}
+	s := &BackfillStep{Next: position, items: familySpan(store.Items, st.Desc), marks: level.Level(st.Level) >= level.DisputedEntries}
 	copy(s.seed[:], f.Seed)
 	s.layout.addGlobal(st.Settings.Indexed, f)
 	return s
@@ -90,7 +92,13 @@ func (s *BackfillStep) Whole() bool {
 
 func (s *BackfillStep) readOn(disk store.Reader) {
 	s.Next = walk(disk, s.items, s.Next, func(key, value []byte) int {
-		for _, r := range recordsOf(s.layout.change(place(key).key(), row{}, decodeRow(value))) {
+		change := s.layout.change(place(key).key(), row{}, decodeRow(value))
+		if s.marks && isDisputed(value) {
+			if d := DisputeAt(disk, key); d != nil { // or else a copy has just been chosen, which files its records
+				change = s.layout.markCopies(key, d)
+			}
+		}
+		for _, r := range recordsOf(change) {
 			r.Change.Units, r.Arrives = 0, false // an earlier leader may have sent it
 			r.Hash = s.seed.Hash(r.Key)          // only to sort by
 			s.Records, s.bytes = append(s.Records, r), s.bytes+r.SizeVT()

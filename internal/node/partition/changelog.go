@@ -29,6 +29,9 @@ type Record struct {
 	Arrives bool
 }
 
+// Marks reports whether it is for the copies of a disputed item, which may be under several keys at once.
+func (r Record) Marks() bool { return isDisputed(r.Change.Row) }
+
 // recordsOf returns a change's records, without their IDs. An entry that moves to another key makes two, and the removal is first.
 func recordsOf(c *wire.Change) (records []Record) {
 	for _, e := range c.GetGlobalEntries() {
@@ -50,7 +53,23 @@ func recordsOf(c *wire.Change) (records []Record) {
 			add(e.Key, entryRow(c, e), units, leaves || e.OldSize == 0)
 		}
 	}
+	if isDisputed(c.GetRow()) {
+		return joinMarks(records)
+	}
 	return records
+}
+
+// joinMarks leaves one of an item's marks under each key, with the orders of them all, since a later record would replace an earlier.
+func joinMarks(marks []Record) (joined []Record) {
+	for _, m := range marks {
+		i := slices.IndexFunc(joined, func(r Record) bool { return r.Index == m.Index && bytes.Equal(r.Key, m.Key) })
+		if i < 0 {
+			joined = append(joined, m)
+		} else if c := joined[i].Change; !slices.ContainsFunc(slices.Collect(index.Orders(c.Order)), func(o []byte) bool { return bytes.Equal(o, m.Change.Order) }) {
+			c.Order, c.Units = slices.Concat(c.Order, m.Change.Order), c.Units+m.Change.Units
+		}
+	}
+	return joined
 }
 
 // recordsOwed returns those that a partition files as it applies a change. One that has no log has no global index either, but its change

@@ -13,9 +13,9 @@ import (
 
 // An item is disputed once its replicas have been found to differ. Nothing shows which is right: a snapshot may have made a wrong copy the majority.
 // So one log entry files every copy on every replica, and puts disputedRow in the place of the item, and of each copy's entries in local indexes.
-// The feed takes that row to the entries in global indexes.
+// The feed takes that row to the entries in global indexes, as does a later index's backfill.
 // The replicas are then alike again, and the dispute is ordinary data, which no failover, split, merge or snapshot can lose.
-// Whatever reads or writes the item comes to that row, and is refused. Counts, expiry and backfills take it for no item.
+// Whatever reads or writes the item comes to that row, and is refused. Counts and expiry take it for no item.
 
 // disputedRow has a size of zero, which no item has. The second byte tells it from noRow.
 var disputedRow = []byte{0, 1}
@@ -30,18 +30,25 @@ var disputed = Outcome{Refusal: wire.Refusal_BUSY, Disputed: true}
 func BeginDisputes(st *wire.PartitionState, found []*wire.Stretch_Item, tellGlobal bool) *wire.DisputeCommand {
 	cmd, l := &wire.DisputeCommand{Fence: st.Fence}, layoutOf(st)
 	for _, it := range found {
-		change, copies := &wire.Change{Row: disputedRow}, l.removeCopies(it.Place, it.Dispute)
-		for _, e := range copies.Entries {
-			change.Entries = append(change.Entries, &wire.EntryChange{Index: e.Index, Key: e.OldKey})
-		}
-		for _, e := range copies.GlobalEntries {
-			if tellGlobal {
-				change.GlobalEntries = append(change.GlobalEntries, &wire.EntryChange{GlobalIndex: e.GlobalIndex, Key: e.OldKey, OldSize: e.OldSize})
-			}
+		change := l.markCopies(it.Place, it.Dispute)
+		if !tellGlobal {
+			change.GlobalEntries = nil
 		}
 		cmd.Items = append(cmd.Items, &wire.DisputeCommand_Item{Place: it.Place, Change: change, Dispute: it.Dispute})
 	}
 	return cmd
+}
+
+// markCopies returns a change that puts disputedRow in the place of the item, and of the index entries of every copy.
+func (l layout) markCopies(at place, d *wire.Dispute) *wire.Change {
+	change, copies := &wire.Change{Row: disputedRow}, l.removeCopies(at, d)
+	for _, e := range copies.Entries {
+		change.Entries = append(change.Entries, &wire.EntryChange{Index: e.Index, Key: e.OldKey})
+	}
+	for _, e := range copies.GlobalEntries {
+		change.GlobalEntries = append(change.GlobalEntries, &wire.EntryChange{GlobalIndex: e.GlobalIndex, Key: e.OldKey, OldSize: e.OldSize})
+	}
+	return change
 }
 
 // removeCopies returns a change that deletes the index entries of every copy.

@@ -9,7 +9,6 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/budget"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -160,32 +159,58 @@ func TestAChoiceReachesGlobalIndexes(t *testing.T) {
 	expect(t, ours.records(), "+5:1 +6:1 -5:1 -6:1 +6:1")
 }
 
-// The index has the entry of one copy, and has never had the other's.
+// An earlier index has the entry of one copy, and has never had the other's.
 func TestAGlobalIndexRefusesADisputedItemUntilTheChoice(t *testing.T) {
-	for _, node := range []string{"ours", "theirs"} {
-		ours, theirs, index, key := newTable().addFeed(), newTable(), newTable(), keyOf(1, 1)
-		p, delivered := index.parts[0], 0
-		deliver := func() {
-			from := ours.parts[0]
-			for _, r := range ReadRecords(from.disk, from.state.Desc, math.MaxUint64)[delivered:] {
-				part := &wire.FeedPart{Hash: hashOf(r.Key), Key: r.Key, Changes: []*wire.FeedChange{r.Change}}
-				p.apply(&wire.Command{Kind: &wire.Command_Entries{Entries: EvaluateEntries(p.disk, p.state.Desc, []*wire.FeedPart{part}, unlimited)}})
-				delivered++
+	for name, c := range map[string]struct {
+		theirs []item.Attribute
+		marked string // refused, marks, locators, count
+	}{
+		"its partition key": {[]item.Attribute{number("g", 6), number("n", 1)}, "true 2 2 0"},
+		"its sort key":      {[]item.Attribute{number("g", 5), number("n", 256)}, "true 2 1 0"},
+		"no key":            {[]item.Attribute{number("g", 5), number("n", 1), padding(1)}, "true 1 1 0"},
+	} {
+		for _, node := range []string{"ours", "theirs"} {
+			for made, meanwhile := range map[string]bool{"before": false, "meanwhile": true} {
+				t.Run(fmt.Sprintf("an index is made %s, the copies differ in %s, and %s is chosen", made, name, node), func(t *testing.T) {
+					ours, theirs, index, key := newTable(), newTable(), newTable(), keyOf(1, 1)
+					from, p, delivered := ours.parts[0], index.parts[0], 0
+					send := func(records []Record) string {
+						for _, r := range records {
+							part := &wire.FeedPart{Hash: hashOf(r.Key), Key: r.Key, Changes: []*wire.FeedChange{r.Change}}
+							p.apply(&wire.Command{Kind: &wire.Command_Entries{Entries: EvaluateEntries(p.disk, p.state.Desc, []*wire.FeedPart{part}, unlimited)}})
+						}
+						return fmt.Sprint(index.refusesPage(wire.Request_SCAN, 0, &wire.RangeRead{LastHash: math.MaxUint64}), index.stored(store.Items), index.stored(store.Locators), p.state.Items)
+					}
+					deliver := func() string {
+						records := ReadRecords(from.disk, from.state.Desc, math.MaxUint64)[delivered:]
+						delivered += len(records)
+						return send(records)
+					}
+					if !meanwhile {
+						ours.addFeed()
+					}
+					ours.do(put(key, number("g", 5), number("n", 1)))
+					theirs.do(put(key, c.theirs...))
+					if !meanwhile {
+						expect(t, deliver(), "false 1 1 1")
+					}
+					ours.disputeWith(theirs)
+					if meanwhile {
+						ours.wait(time.Hour) // for the census, which finds no item
+						from.apply(&wire.Command{Level: uint32(level.DisputedEntries)})
+						ours.addFeed().do(remove(keyOf(2, 2)))
+						position := BackfillPosition(from.state, byGuild.Table)
+						expect(t, len(position) > 0, true)
+						step := NextBackfillStep(from.state, byGuild, position)
+						step.Read(from.disk)
+						send(step.Records)
+					}
+					expect(t, deliver(), c.marked)
+					ours.choose(key, node)
+					expect(t, deliver(), "false 1 1 1")
+				})
 			}
 		}
-		state := func() string {
-			return fmt.Sprint(index.refusesPage(wire.Request_SCAN, 0, &wire.RangeRead{LastHash: math.MaxUint64}), index.stored(store.Items), index.stored(store.Locators), p.state.Items)
-		}
-		ours.do(put(key, number("g", 5), number("n", 1)))
-		theirs.do(put(key, number("g", 6), number("n", 1)))
-		deliver()
-		expect(t, state(), "false 1 1 1")
-		ours.disputeWith(theirs)
-		deliver()
-		expect(t, state(), "true 2 2 0")
-		ours.choose(key, node)
-		deliver()
-		expect(t, state(), "false 1 1 1")
 	}
 }
 
@@ -219,23 +244,5 @@ func TestADisputeOutlastsASalvageButNotItsItemsLeaving(t *testing.T) {
 		}
 		expect(t, p.applyDisputes(logged), !left)
 		expect(t, DisputeAt(p.disk, Place(7, hashOf(key), key)) != nil, !left)
-	}
-}
-
-func TestAGlobalIndexMarksBothCopiesThatDifferOnlyInItsSortKey(t *testing.T) {
-	if knownbug.Fails(t, "D1360", `the index has 1 of the 2 marks`) {
-		return
-	}
-	ours, theirs, index, key := newTable().addFeed(), newTable(), newTable(), keyOf(1, 1)
-	ours.do(put(key, number("g", 5), number("n", 1)))
-	theirs.do(put(key, number("g", 5), number("n", 2)))
-	ours.disputeWith(theirs)
-	p, from := index.parts[0], ours.parts[0]
-	for _, r := range ReadRecords(from.disk, from.state.Desc, math.MaxUint64) {
-		part := &wire.FeedPart{Hash: hashOf(r.Key), Key: r.Key, Changes: []*wire.FeedChange{r.Change}}
-		p.apply(&wire.Command{Kind: &wire.Command_Entries{Entries: EvaluateEntries(p.disk, p.state.Desc, []*wire.FeedPart{part}, unlimited)}})
-	}
-	if marks := index.stored(store.Items); marks != 2 {
-		t.Errorf("the index has %v of the 2 marks", marks)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"heatsink/internal/data/index"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
@@ -13,6 +14,8 @@ import (
 // The items of a global index's hidden table are its entries. A change says only what entry an item now has under a key,
 // and not which it had, so that any change can stand in for all those before it. To find the entry that it replaces,
 // each has a locator, under the same key but without the order.
+//
+// A disputed item has a mark for each order that its copies have under the key. Its change and its locator hold them all, one after another.
 
 // A locator says where an item's entry is under a key, and how large. The zero locator is no entry.
 type locator struct {
@@ -69,16 +72,16 @@ func EvaluateEntries(disk store.Reader, desc *wire.Descriptor, parts []*wire.Fee
 // eachChange visits the changes to the hidden table's items that an entry of a command stands for.
 func eachChange(g *wire.EntriesCommand_Group, e *wire.EntriesCommand_Entry, visit func(key []byte, c *wire.Change)) {
 	oldSize := e.OldSize
-	if len(e.OldOrder) > 0 {
-		visit(slices.Concat(g.Key, e.OldOrder, e.Item), &wire.Change{OldSize: oldSize})
+	for order := range index.Orders(e.OldOrder) {
+		visit(slices.Concat(g.Key, order, e.Item), &wire.Change{OldSize: oldSize})
 		oldSize = 0
 	}
-	if len(e.Order) > 0 {
+	for order := range index.Orders(e.Order) {
 		c := &wire.Change{Row: e.Row, OldSize: oldSize}
 		if isDisputed(e.Row) { // which counts as no item
 			c.Row = nil
 		}
-		visit(slices.Concat(g.Key, e.Order, e.Item), c)
+		visit(slices.Concat(g.Key, order, e.Item), c)
 	}
 }
 
@@ -100,7 +103,9 @@ func applyEntries(w store.Writer, st *wire.PartitionState, cmd *wire.EntriesComm
 			if at := locatorPlace(table, g, e.Item); len(e.Order) == 0 {
 				w.Delete(at)
 			} else if isDisputed(e.Row) {
-				w.Set(placeOf(table, g.Hash, slices.Concat(g.Key, e.Order, e.Item)), disputedRow)
+				for order := range index.Orders(e.Order) {
+					w.Set(placeOf(table, g.Hash, slices.Concat(g.Key, order, e.Item)), disputedRow)
+				}
 				w.Set(at, locator{order: e.Order}.encode())
 			} else if size := decodeRow(e.Row).size; len(e.OldOrder) > 0 || size != int(e.OldSize) {
 				w.Set(at, locator{e.Order, size}.encode())

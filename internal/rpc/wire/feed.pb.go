@@ -221,7 +221,7 @@ func (x *FeedPart) GetOfHotKeys() bool {
 type FeedChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Item          []byte                 `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`   // its key in the table
-	Order         []byte                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"` // see index.Cut; empty if it has no entry there
+	Order         []byte                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"` // see index.Cut; empty if it has no entry there. A disputed item can have several: see index.Orders
 	Row           []byte                 `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
 	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"` // its price to the index's budget; zero if a backfill made it
 	unknownFields protoimpl.UnknownFields
