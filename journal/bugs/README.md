@@ -585,6 +585,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 
 | | what happened | state |
 |---|---|---|
+| [H1560](h1560-control-runs-out-of-ports.md) | with thousands of tables, control ran out of ports towards an S3 store | fixed |
 | [D1015](d1015-a-recreated-table-is-billed-for-each-life.md) | `usage --by-tag` and `--total` counted a recreated table's size once for each life | fixed |
 | [D1014](d1014-replacing-control-loses-the-usage-records.md) | replacing the control processes in turn, by the runbook, lost all usage records | fixed |
 | [D1012](d1012-the-check-passes-with-every-table-down.md) | `status --check` and `/replicatedz` passed with every table down, if the catalog was lost | fixed |

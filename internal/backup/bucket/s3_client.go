@@ -41,7 +41,11 @@ func parseS3Options(rawQuery string) (s3Options, error) {
 // newClient returns a client that asks of a store only what all the usual ones have. It finds credentials wherever
 // AWS's tools do: in the environment, in ~/.aws, or in the machine's role. It looks again once the cache is invalidated.
 func (o s3Options) newClient(ctx context.Context) (*s3.Client, *aws.CredentialsCache, error) {
-	transport := awshttp.NewBuildableClient().WithTimeout(transferTimeout).WithTransportOptions(func(t *http.Transport) { t.DisableCompression = true })
+	transport := awshttp.NewBuildableClient().WithTimeout(transferTimeout).WithTransportOptions(func(t *http.Transport) {
+		t.DisableCompression = true
+		// A connection that is closed holds its port for a minute. With the SDK's ten idle ones, control runs out of ports.
+		t.MaxIdleConns, t.MaxIdleConnsPerHost = t.MaxConnsPerHost, t.MaxConnsPerHost
+	})
 	load := func(ctx context.Context) (aws.Config, error) {
 		return config.LoadDefaultConfig(ctx, config.WithRegion(o.region), config.WithHTTPClient(transport))
 	}

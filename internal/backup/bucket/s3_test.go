@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -170,5 +171,37 @@ func TestAWriteOnceBucketTakesARetryOfAPutAndNoOtherBytes(t *testing.T) {
 	}
 	if err := b.Put(t.Context(), "a", []byte("second")); err == nil {
 		t.Error("other bytes were taken for stored")
+	}
+}
+
+// H1560
+func TestBurstsOfCallsShareTheirConnections(t *testing.T) {
+	const burst, bursts = 64, 8
+	var ports sync.Map
+	var gathered atomic.Pointer[sync.WaitGroup]
+	b, _ := stubStore(t, func(_ http.ResponseWriter, r *http.Request) {
+		ports.Store(r.RemoteAddr, true)
+		gathered.Load().Done()
+		gathered.Load().Wait() // so that each call of a burst needs a connection
+	})
+	for range bursts {
+		var calls, arrivals sync.WaitGroup
+		arrivals.Add(burst)
+		gathered.Store(&arrivals)
+		for range burst {
+			calls.Go(func() {
+				if err := b.Delete(t.Context(), "a"); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		calls.Wait()
+	}
+	used := 0
+	for range ports.Range {
+		used++
+	}
+	if used > 2*burst {
+		t.Errorf("%d bursts of %d calls used %d ports", bursts, burst, used)
 	}
 }
