@@ -48,6 +48,7 @@ wrong answers don't suffer from that. Latencies do.
 - [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
 - [baseline](baseline.md): the first version that did the job, and its figures
+- [many-tables-on-one-cell](many-tables-on-one-cell.md): 30,000 tables with streams and recovery, through backups, comparisons and losses of power
 - [where-the-time-goes](where-the-time-goes.md): the full size, by phase, by machine and by stage, beside the limit
 - [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
 - [figures-on-the-way-to-0.3](figures-on-the-way-to-0.3.md): later runs of each benchmark, from many commits

@@ -5,7 +5,7 @@ Machines 0 to 2 run control, the next --storage run nodes, and the next --front 
 With --clients, the generators have that many machines of their own, which come last.
 They go through the same steps together, and each leaves what it measured in --out, for report.py.
 """
-import argparse, json, os, random, re, signal, socket, subprocess, tarfile, threading, time, urllib.request
+import argparse, json, os, random, re, signal, socket, subprocess, tarfile, tempfile, threading, time, urllib.request
 
 p = argparse.ArgumentParser(description=__doc__)
 p.add_argument("--machine", type=int, required=True)
@@ -27,6 +27,8 @@ p.add_argument("--faults", nargs="?", const="machine,routers,zone", default="", 
 p.add_argument("--introduce", action="store_true", help="read from every table first, in place of restarting all routers at once")
 p.add_argument("--starve", type=int, default=0, help="withhold most of the CPU of this many routers' machines")
 p.add_argument("--ignore-readyz", action="store_true", help="keep each generator on its router, though that stands aside")
+p.add_argument("--sdk-ids", action="store_true", help="give writes only the IDs that an SDK sends by itself")
+p.add_argument("--retries", type=int, default=9, help="of a hot key's client")
 a = p.parse_args()
 
 WARM_UP, CALM, SURGE = 24, 15, 15
@@ -52,6 +54,7 @@ listen, private = (me, me) if local else ("0.0.0.0", "127.0.0.1")
 work = os.path.join(a.data, a.name)
 kept = os.path.join(work, "kept")
 os.makedirs(kept)
+marks = tempfile.mkdtemp(dir="/dev/shm")  # an earlier run's would show these disks to be old
 key = json.load(open(os.path.join(a.secrets, "cluster.json")))
 env = dict(os.environ, HEATSINK_ACCESS_KEY=key["access_key"], HEATSINK_SECRET_KEY=key["secret_key"], RIG_SECRETS=a.secrets, RIG_CONTROL=control)
 seen = {"machine": a.machine, "role": role, "cores": os.cpu_count(), "steps": {}, "took": {}, "seconds": [], "round_trips": [], "gauges": []}
@@ -158,7 +161,7 @@ class Member:
                         "--metrics", f"{listen}:{self.metrics}", "--pprof", *flags]
         self.procs = os.cpu_count() if kind == "control" else max(1, os.cpu_count() // (a.routers_each if kind == "router" else a.nodes_each // 2 or 1))
         if kind != "router":
-            self.command += ["--dir", os.path.join(work, self.name)]
+            self.command += ["--dir", os.path.join(work, self.name), "--mark-dir", marks]
 
     def start(self):
         log = open(os.path.join(work, self.name + ".log"), "a")
@@ -213,7 +216,7 @@ def bench(n, step, *flags, **more):
     spares = [routers[(n + 1 + k * (len(routers) // 7 or 1) + k) % len(routers)] for k in range(6)]
     size = {"tables": 30000 * a.share, "total-partitions": 100000 * a.share, "rate": 1400000 * a.share * a.load, "budget": 160000 * a.share * a.load}
     with open(os.path.join(work, f"bench-{n}.log"), "a") as log:
-        subprocess.run([a.bench, "bench", "fleet", *(f"--{k}={round(v)}" for k, v in size.items()), "--ceiling=10000", "--endpoints", routers[n],
+        subprocess.run([a.bench, "bench", "fleet", *(f"--{k}={round(v)}" for k, v in size.items()), "--ceiling=10000", "--overload=2", "--endpoints", routers[n],
                         "--spares", ",".join(spares), *["--readyz", ",".join(map(metrics_of, [routers[n], *spares]))] * (step == "play" and not a.ignore_readyz),
                         f"--machines={len(routers)}", f"--machine={n}", *flags], stdout=log, stderr=log, env=dict(env, GOMAXPROCS="2", **more))
     took(step)
@@ -282,7 +285,7 @@ try:
             at(surge + FAULTS["routers"] + 2.5 * ((rank + 5 * i) % 10), m.restart)
     if role == "front" and rank < a.starve:
         at(start + WARM_UP - 10, starve, surge + LENGTH)
-    each(lambda n: bench(n, "play", "--overload=2", f"--warm-up={WARM_UP}s", f"--calm={CALM}s", f"--surge={LENGTH}s", f"--start-at={start}",
+    each(lambda n: bench(n, "play", f"--retries={a.retries}", *["--sdk-ids"] * a.sdk_ids, f"--warm-up={WARM_UP}s", f"--calm={CALM}s", f"--surge={LENGTH}s", f"--start-at={start}",
                          *(f"--event={name}={s}s" for name, s in FAULTS.items()), "--record", os.path.join(kept, f"{n}.rec")), generators)
     time.sleep(max(0, surge + LENGTH - time.time()))
     together("end")
@@ -293,8 +296,9 @@ finally:
     for name in os.listdir(work):
         if name.endswith(".log"):
             lines = open(os.path.join(work, name), errors="replace").readlines()
-            notable = [line for line in lines if "INFO" not in line]
-            open(os.path.join(kept, name), "w").writelines(lines[:3000] + notable[-1000:] if role == "control" else notable[:150] + notable[150:][-100:])
+            traces = [line for line in lines if "kept waiting" in line or "fitness to lead" in line]
+            notable = [line for line in lines if "INFO" not in line and "kept waiting" not in line and "fitness to lead" not in line]
+            open(os.path.join(kept, name), "w").writelines(lines[:3000] + notable[-1000:] if role == "control" else notable[:150] + notable[150:][-100:] + traces)
     json.dump(seen, open(os.path.join(kept, "seen.json"), "w"))
     with tarfile.open(os.path.join(a.out, f"{a.name}.tar.xz"), "w:xz", preset=3) as archive:
         archive.add(kept, str(a.machine))

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Says where the time went in a run of machine.py: report.py BENCH FOLDER, where FOLDER holds every machine's unpacked archive."""
-import collections, concurrent.futures, glob, json, os, statistics, subprocess, sys, tempfile
+import collections, concurrent.futures, datetime, glob, json, os, re, statistics, subprocess, sys, tempfile
 
 bench, folder = sys.argv[1:]
 machines = sorted((json.load(open(f)) for f in glob.glob(f"{folder}/*/seen.json")), key=lambda m: m["machine"])
@@ -28,8 +28,8 @@ def use(m, period):
     for name, ticks in last["programs"].items():
         u["by " + name] = max(0, sum(ticks[:2]) - sum(first["programs"].get(name, [0, 0])[:2])) / 100 / span
     links = {name: [(y - x) / span for x, y in zip(first["links"][name], counts)] for name, counts in last["links"].items() if name != "lo"}
-    busiest = max(links.values(), key=lambda link: link[3])
-    u["packets out"], u["MB out"] = busiest[3], busiest[2] / 1e6
+    busiest = max(links.values(), key=lambda link: link[3], default=[0.0] * 4)
+    u["packets in"], u["packets out"], u["MB out"] = busiest[1], busiest[3], busiest[2] / 1e6
     u.update({"TCP " + name: (n - first["tcp"][name]) / span for name, n in last["tcp"].items()})
     u["switches"] = (last["switches"] - first["switches"]) / span
     u["disk busy"] = max([(d[2] - first["disks"].get(name, d)[2]) / 1000 / span for name, d in last["disks"].items()] + [0.0])
@@ -62,6 +62,20 @@ for role in ("front", "storage"):
                 readings[name, period].append(value * (1000 if name.endswith("_seconds") else 1))
     table(f"Gauges of every process on a {role} machine, read every 5 s; times in ms", ["gauge", "period", "mean", "10%", "half", "90%", "99%"],
           [[*key, float(statistics.mean(values)), *quantiles(values, 0.1, 0.5, 0.9, 0.99)] for key, values in sorted(readings.items(), key=lambda item: item[0][0])])
+
+storage = [m for m in machines if m["role"] == "storage"]
+gains = sorted(([m["machine"], *(use(m, periods[name])[k] for k in ("packets in", "withheld") for name in ("calm", "surge"))] for m in storage), key=lambda row: row[1] - row[2])
+table("The storage machines whose packets rose most in the surge, and the median", ["machine", "packets in: calm", "surge", "cores withheld: calm", "surge"], [*gains[:6], gains[len(gains) // 2]])
+
+setbacks = collections.Counter()
+for log in glob.glob(f"{folder}/*/router-*.log"):
+    for line in (line for line in open(log) if "kept waiting" in line):
+        when = datetime.datetime.fromisoformat(line.split()[0].removeprefix("time=")).timestamp()
+        period = next((name for name, (since, until) in periods.items() if since <= when - 1 < until), "outside")
+        for node, cause, count in re.findall(r"node=(\S*) cause=(\S+) count=(\d+)", line):
+            setbacks[period, node, cause] += int(count)
+table("Where routers said that ordinary requests were refused or kept waiting: each period's worst", ["period", "node", "cause", "requests"],
+      [row for name in periods for row in [[*key, count] for key, count in setbacks.most_common() if key[0] == name][:8]])
 
 records = sorted(glob.glob(f"{folder}/*/*.rec"))
 text, _ = merged(*records)
