@@ -242,6 +242,24 @@ func TestACopyThatStartsAfterTheOriginalIsLostDoesNotHideIt(t *testing.T) {
 	})
 }
 
+// D1244. A line that began now would take all of the last one's past for its own.
+func TestNoLineBeginsBeforeAPartitionCanBeAskedForItsMarks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShippingCluster(t)
+		c.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
+		clone := c.refounded()
+		for key, value := range clone.open(1).Flush(0).Records { // these nodes answer no inquiries, so the table stays in doubt
+			if strings.HasPrefix(key, "table/") {
+				clone.catalog[key] = value
+			}
+		}
+		clone.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
+		if lines, err := c.agent.store.Rounds(t.Context()); err != nil || len(lines) != 1 {
+			t.Errorf("the lines are %v, %v", lines, err)
+		}
+	})
+}
+
 // D1246.
 func TestADeletedTableWithoutRecoveryIsNotRestoredFromAnotherCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

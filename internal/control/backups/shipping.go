@@ -182,6 +182,9 @@ func (s *Shipper) round(ctx context.Context, all bool) (backlog bool, err error)
 		err = s.store.CheckManifest(ctx, last.Line, last.Round)
 	}
 	if last == nil || errors.Is(err, fs.ErrNotExist) { // the store has been emptied, or isn't mounted
+		if last == nil && len(asked) == 0 && slices.ContainsFunc(sources, func(t controller.Source) bool { return t.Unsure }) {
+			return false, errNothingToShip // only its partitions' marks can tell a copy from a power cut
+		}
 		err = s.open(ctx, asked)
 		return err == nil, err
 	} else if err != nil {

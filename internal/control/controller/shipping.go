@@ -71,6 +71,7 @@ func (s *Shipping) ForgetEndings(listed []*wire.Table) {
 // A Source is a table whose recovery is on.
 type Source struct {
 	ID, Version uint64
+	Unsure      bool              // the catalog has yet to catch up with it
 	Bytes       int64             // as its partitions last reported
 	Table       *wire.Table       // nil if the caller has that version
 	Partitions  []SourcePartition // none if it can't be shipped yet
@@ -93,7 +94,7 @@ func (s *Shipping) Sources(described map[uint64]uint64) (sources []Source) {
 		case t.Table.GetRecoveryDays() == 0 || t.Table.Status == wire.Table_DELETING && !t.Table.Closing:
 			continue
 		case !t.current():
-			sources = append(sources, Source{ID: id})
+			sources = append(sources, Source{ID: id, Unsure: true})
 			continue
 		}
 		source := Source{ID: id, Version: t.Settings.Version, Partitions: s.Partitions(id), Closed: t.closed}
