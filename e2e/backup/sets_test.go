@@ -62,12 +62,18 @@ func TestAllTablesAreRestoredIntoANewClusterWithTheirSettings(t *testing.T) {
 		t.Errorf("the settings differ from the original's: %s", both)
 	}
 
-	// A second run does what is left, and undoes no write to what the first restored.
+	// A second run does what is left, and undoes no write to what the first restored. It fails for that table (D1106).
 	later, expired := key("later", 1), key("expired", 1)
 	expired["until"] = number(fresh.describe("members").CreationDateTime.Unix() - 3600)
 	fresh.fill("members", []attributes{later, expired})
 	check(t, fresh.operator.DeleteTable(fresh.ctx, "taken"))
-	fresh.command("restore-all", set.SetId)
+	fresh.await("control has heard of the write", func() bool {
+		out, err := fresh.tryCommand("restore-all", set.SetId, "--tables", "members")
+		return err != nil && strings.Contains(out, "has been written to since")
+	})
+	if out, err := fresh.tryCommand("restore-all", set.SetId); err == nil || !strings.Contains(out, "these have not: members.") {
+		t.Errorf("the second run ended with %v:\n%s", err, out)
+	}
 	sameItems(t, fresh.scan("taken"), saved)
 	fresh.await("the item has expired", func() bool { return fresh.scan("members")[nameOf(expired)] == nil })
 	if fresh.scan("members")[nameOf(later)] == nil {

@@ -33,6 +33,7 @@ type restoreSummary struct {
 	RestoreDateTime   float64
 	RestoreInProgress bool
 	WithSettings      bool   `json:",omitempty"`
+	WrittenSince      bool   `json:",omitempty"`
 	Problem           string `json:",omitempty"`
 }
 

@@ -125,3 +125,14 @@ func TestAStalledHistoryDoesNotKeepANewerSetOut(t *testing.T) {
 		}
 	}
 }
+
+// D1106.
+func TestARestoreFailsForACopyThatHasBeenWrittenToSince(t *testing.T) {
+	said := restoreAllWith(t, RestoreAll{Set: "set"}, map[string]string{
+		"DescribeBackupSet": `{"Set": {"SetId": "set", "Status": "AVAILABLE"}, "Members": [{"TableName": "gold", "BackupArn": "arn", "Outcome": "SAVED"}]}`,
+		"DescribeTable":     `{"Table": {"TableStatus": "ACTIVE", "RestoreSummary": {"SourceBackupArn": "arn", "WithSettings": true, "WrittenSince": true}}}`,
+	})
+	if !strings.Contains(said, "error: 0 tables have been restored, and these have not: gold") {
+		t.Error(said)
+	}
+}

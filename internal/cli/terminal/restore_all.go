@@ -29,6 +29,8 @@ const (
 	startsAtOnce = 8
 	// restorePatience is how long the command waits for a table that is held up. Control goes on trying after that.
 	restorePatience = 10 * time.Minute
+	// twoReports is the time in which each node sends control as many.
+	twoReports = 2 * time.Second
 )
 
 // RestoreAll restores the tables of a backup set, or all tables to one second. It keeps no state: each table says what it was restored from,
@@ -43,7 +45,8 @@ type RestoreAll struct {
 	DryRun      bool              `help:"Only list the tables that would be restored."`
 	Access      `embed:""`
 
-	starting *semaphore.Weighted
+	starting   *semaphore.Weighted
+	reportedBy time.Time // control has then heard of the writes from before the command
 }
 
 // A restorePlan is what the command is to do.
@@ -64,6 +67,8 @@ type tableRestore struct {
 }
 
 var errTaken = errors.New("a table of this name exists, and has been left as it is. Delete it, or restore beside it with --suffix")
+
+var errWrittenSince = errors.New("it was restored earlier, has been written to since, and has been left as it is. For a fresh copy, give another --suffix")
 
 // Validate is called by kong.
 func (c *RestoreAll) Validate() error {
@@ -141,7 +146,7 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 	if c.DryRun {
 		return c.showPlan(plan, tally.failed)
 	}
-	c.starting = semaphore.NewWeighted(startsAtOnce)
+	c.starting, c.reportedBy = semaphore.NewWeighted(startsAtOnce), time.Now().Add(twoReports)
 	var restores errgroup.Group
 	restores.SetLimit(restoresAtOnce)
 	for _, table := range plan.tables {
@@ -199,7 +204,7 @@ type indexStatus struct{ IndexStatus string }
 
 // restore starts to restore a table unless that has been done, and waits until it and its indexes can be used.
 func (c *RestoreAll) restore(ctx context.Context, wanted tableRestore, tally *restoreTally) error {
-	seen, wellAt := false, time.Now()
+	seen, earlier, wellAt := false, false, time.Now()
 	for pause := setPoll; ; pause = min(pause*3/2, progressEvery) {
 		var found struct{ Table restoredTable }
 		err := c.client.Insist(ctx, client.Dynamo+"DescribeTable", object{"TableName": wanted.name}, &found)
@@ -218,12 +223,19 @@ func (c *RestoreAll) restore(ctx context.Context, wanted tableRestore, tally *re
 		case !wanted.madeIt(restore) || !restore.WithSettings:
 			return errTaken
 		case !seen && table.TableStatus != "CREATING": // it may have been in use for long
-			tally.noteEarlier(wanted.name)
-			seen = true
+			if err := sleep(ctx, time.Until(c.reportedBy)); err != nil {
+				return err
+			}
+			seen, earlier = true, true
 			continue
+		case earlier && restore.WrittenSince:
+			return errWrittenSince
 		case table.TableStatus != "CREATING" && !slices.Contains(table.GlobalSecondaryIndexes, indexStatus{"CREATING"}):
 			if restore.Problem != "" { // it refuses writes for now
 				fmt.Fprintf(os.Stderr, "%s: %s\n", harmless(wanted.name), harmless(restore.Problem))
+			}
+			if earlier {
+				tally.noteEarlier(wanted.name)
 			}
 			return nil
 		default:

@@ -248,9 +248,10 @@ func TestNoLineBeginsBeforeAPartitionCanBeAskedForItsMarks(t *testing.T) {
 		c := newShippingCluster(t)
 		c.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })
 		clone := c.refounded()
-		for key, value := range clone.open(1).Flush(0).Records { // these nodes answer no inquiries, so the table stays in doubt
-			if strings.HasPrefix(key, "table/") {
-				clone.catalog[key] = value
+		for key, value := range clone.catalog { // these nodes answer no inquiries, so the table stays in doubt
+			if record := new(wire.TableRecord); strings.HasPrefix(key, "table/") && record.UnmarshalVT(value) == nil {
+				record.CurrentFounding++
+				clone.catalog[key], _ = record.MarshalVT()
 			}
 		}
 		clone.shipping(time.Minute, func(*Shipper) { time.Sleep(5 * time.Minute) })

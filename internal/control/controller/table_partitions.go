@@ -121,6 +121,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 			p.ledAt = now
 		}
 		p.settings, seen.current = max(p.settings, status.SettingsVersion), true
+		t.edited = t.edited || status.Edited
 		p.deleted, t.doomed = p.deleted || status.Deleted, t.doomed || status.Deleted
 		p.leaderHeard = p.leaderHeard || status.Leading && !status.CatchingUp && status.Route.Term == p.route.Term
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {

@@ -26,6 +26,7 @@ type table struct {
 	vouched      bool                     // while it is unsure: at least one has shown that
 	unseen       bool                     // it was read from the records, and no node has said that it holds any of it
 	doomed       bool                     // some partition has logged its deletion
+	edited       bool                     // some partition has said that it was written to after its restore
 	closed       bool                     // while it is Closing: every partition has logged that
 	outcomesLost bool                     // while it is being deleted: some partition can't be asked whether its transactions have finished
 	loggedAt     time.Duration            // when all its partitions were first seen to have its settings, or zero
@@ -61,6 +62,9 @@ func (t *table) describe() *wire.Table {
 		d.IndexCounts = wire.AddCounts(d.IndexCounts, p.indexes)
 	}
 	d.Load, d.Unsure = t.load(), !t.current()
+	if d.Restore != nil {
+		d.Restore.Edited = t.edited
+	}
 	if d.Restoring() && d.Status != wire.Table_DELETING {
 		d.Status = wire.Table_CREATING
 	}

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 func TestARestoredTableKnowsTheRequestIDsOfItsBackup(t *testing.T) {
@@ -68,4 +70,22 @@ func TestALoadLetsTheDiskQuoteItsItemsFromTheLog(t *testing.T) {
 	stored, _ := p.disk.Get(placeOf(p.state.Desc.Table, hashOf(w.key), w.key))
 	expect(t, string(stored), string(rowOf(w.Item).encode()))
 	expect(t, q.quoted, len(w.Item))
+}
+
+// D1106.
+func TestARestoredPartitionKnowsWhetherItHasBeenWrittenTo(t *testing.T) {
+	for at, want := range map[level.Level]wire.PartitionState_SinceRestore{level.EditedRestores - 1: wire.PartitionState_NOT_TRACKED, level.EditedRestores: wire.PartitionState_EDITED} {
+		for p := range 8 { // on either side of a split
+			tb := newTable()
+			st := tb.parts[0].state
+			st.Settings.Restoring, st.Level = true, uint32(at)
+			Configure(st, &wire.Settings{Version: 1})
+			tb.split(1 << 63)
+			tb.do(put(keyOf(p, 1)).when(expr.Exists, "p"))
+			expect(t, tb.at(hashOf(keyOf(p, 1))).state.SinceRestore, min(want, wire.PartitionState_UNEDITED))
+			tb.do(put(keyOf(p, 1)))
+			tb.merge(0)
+			expect(t, tb.parts[0].state.SinceRestore, want)
+		}
+	}
 }

@@ -41,6 +41,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	left.Indexes = wire.AddCounts(left.Indexes, right.Indexes)
 	inheritHoldings(left, held)
 	left.Level, left.FedEpoch = max(left.Level, right.Level), max(left.FedEpoch, right.FedEpoch)
+	left.SinceRestore = max(left.SinceRestore, right.SinceRestore)
 	left.Pledge = wire.JoinPledges(left.Pledge, right.Pledge)
 }
 

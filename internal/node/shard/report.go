@@ -167,7 +167,7 @@ func (g *group) status() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
 		SettingsVersion: st.GetSettings().GetVersion(), Deleted: st.GetSettings().GetDeleted(), Bytes: st.GetBytes(), Items: st.GetItems(), Indexes: wire.AddCounts(nil, st.GetIndexes()),
-		Cuts: st.GetCuts(), HistoryBytes: partition.HistoryBytes(st),
+		Cuts: st.GetCuts(), HistoryBytes: partition.HistoryBytes(st), Edited: st.GetSinceRestore() == wire.PartitionState_EDITED,
 	}
 	if status.Leading {
 		status.CatchingUp = !g.replica.AsLeader().Established()

@@ -210,6 +210,9 @@ func restoreSummary(table *wire.Table) object {
 	if restore.AllSettings {
 		summary["WithSettings"] = true
 	}
+	if restore.Edited {
+		summary["WrittenSince"] = true
+	}
 	if restore.Problem != "" {
 		summary["Problem"] = restore.Problem
 	}

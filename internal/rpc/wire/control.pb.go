@@ -3767,6 +3767,7 @@ type Restore struct {
 	Point         *RestorePoint `protobuf:"bytes,80,opt,name=point,proto3" json:"point,omitempty"`                                  // as in its Backup
 	Imported      bool          `protobuf:"varint,81,opt,name=imported,proto3" json:"imported,omitempty"`                           // its items come from an import, and clients aren't told of a restore
 	HasAllIds     bool          `protobuf:"varint,9,opt,name=has_all_ids,json=hasAllIds,proto3" json:"has_all_ids,omitempty"`       // it was given the request ID of every write of its items that can still be repeated
+	Edited        bool          `protobuf:"varint,1480,opt,name=edited,proto3" json:"edited,omitempty"`                             // only in a description: some partition has reported a client's write since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3874,6 +3875,13 @@ func (x *Restore) GetImported() bool {
 func (x *Restore) GetHasAllIds() bool {
 	if x != nil {
 		return x.HasAllIds
+	}
+	return false
+}
+
+func (x *Restore) GetEdited() bool {
+	if x != nil {
+		return x.Edited
 	}
 	return false
 }
@@ -5479,7 +5487,7 @@ const file_control_proto_rawDesc = "" +
 	"\tencrypted\x18o \x01(\bH\x00R\tencrypted\x88\x01\x01\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02byB\f\n" +
 	"\n" +
-	"_encrypted\"\xda\x03\n" +
+	"_encrypted\"\xf3\x03\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -5491,7 +5499,8 @@ const file_control_proto_rawDesc = "" +
 	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12/\n" +
 	"\x05point\x18P \x01(\v2\x19.heatsink.v1.RestorePointR\x05point\x12\x1a\n" +
 	"\bimported\x18Q \x01(\bR\bimported\x12\x1e\n" +
-	"\vhas_all_ids\x18\t \x01(\bR\thasAllIds\"+\n" +
+	"\vhas_all_ids\x18\t \x01(\bR\thasAllIds\x12\x17\n" +
+	"\x06edited\x18\xc8\v \x01(\bR\x06edited\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +

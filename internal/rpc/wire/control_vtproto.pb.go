@@ -1145,6 +1145,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.Point = m.Point.CloneVT()
 	r.Imported = m.Imported
 	r.HasAllIds = m.HasAllIds
+	r.Edited = m.Edited
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3297,6 +3298,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if this.AllSettings != that.AllSettings {
+		return false
+	}
+	if this.Edited != that.Edited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7383,6 +7387,18 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Edited {
+		i--
+		if m.Edited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5c
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AllSettings {
 		i--
 		if m.AllSettings {
@@ -9990,6 +10006,9 @@ func (m *Restore) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AllSettings {
+		n += 3
+	}
+	if m.Edited {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -19491,6 +19510,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllSettings = bool(v != 0)
+		case 1480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Edited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3161,6 +3161,7 @@ type PartitionStatus struct {
 	Uncompared      bool                   `protobuf:"varint,770,opt,name=uncompared,proto3" json:"uncompared,omitempty"`                         // a comparison of its replicas is owed
 	Disputed        bool                   `protobuf:"varint,771,opt,name=disputed,proto3" json:"disputed,omitempty"`                             // it has an item on which they differed
 	HistoryBytes    int64                  `protobuf:"varint,140,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"` // an estimate, and no part of bytes
+	Edited          bool                   `protobuf:"varint,1480,opt,name=edited,proto3" json:"edited,omitempty"`                                // as in PartitionState
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3333,6 +3334,13 @@ func (x *PartitionStatus) GetHistoryBytes() int64 {
 		return x.HistoryBytes
 	}
 	return 0
+}
+
+func (x *PartitionStatus) GetEdited() bool {
+	if x != nil {
+		return x.Edited
+	}
+	return false
 }
 
 // A NodeReport goes to control about once a second. Unless it is full, it names
@@ -4486,7 +4494,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xb6\x05\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xcf\x05\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -4514,7 +4522,8 @@ const file_node_proto_rawDesc = "" +
 	"uncompared\x18\x82\x06 \x01(\bR\n" +
 	"uncompared\x12\x1b\n" +
 	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputed\x12$\n" +
-	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytesJ\x04\b\x16\x10\x19\"\xbc\r\n" +
+	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytes\x12\x17\n" +
+	"\x06edited\x18\xc8\v \x01(\bR\x06editedJ\x04\b\x16\x10\x19\"\xbc\r\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +

@@ -1110,6 +1110,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.Uncompared = m.Uncompared
 	r.Disputed = m.Disputed
 	r.HistoryBytes = m.HistoryBytes
+	r.Edited = m.Edited
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexCount, len(rhs))
 		for k, v := range rhs {
@@ -3560,6 +3561,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		return false
 	}
 	if this.Disputed != that.Disputed {
+		return false
+	}
+	if this.Edited != that.Edited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7113,6 +7117,18 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Edited {
+		i--
+		if m.Edited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5c
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Disputed {
 		i--
 		if m.Disputed {
@@ -9606,6 +9622,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Disputed {
+		n += 3
+	}
+	if m.Edited {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -16943,6 +16962,26 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Disputed = bool(v != 0)
+		case 1480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Edited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,6 +75,56 @@ func (Member_Role) EnumDescriptor() ([]byte, []int) {
 	return file_partition_proto_rawDescGZIP(), []int{4, 0}
 }
 
+// What has become of a restored partition's items. A merge keeps the higher.
+type PartitionState_SinceRestore int32
+
+const (
+	PartitionState_NOT_TRACKED PartitionState_SinceRestore = 0 // it wasn't restored, or not at level.EditedRestores
+	PartitionState_UNEDITED    PartitionState_SinceRestore = 1
+	PartitionState_EDITED      PartitionState_SinceRestore = 2 // by a client
+)
+
+// Enum value maps for PartitionState_SinceRestore.
+var (
+	PartitionState_SinceRestore_name = map[int32]string{
+		0: "NOT_TRACKED",
+		1: "UNEDITED",
+		2: "EDITED",
+	}
+	PartitionState_SinceRestore_value = map[string]int32{
+		"NOT_TRACKED": 0,
+		"UNEDITED":    1,
+		"EDITED":      2,
+	}
+)
+
+func (x PartitionState_SinceRestore) Enum() *PartitionState_SinceRestore {
+	p := new(PartitionState_SinceRestore)
+	*p = x
+	return p
+}
+
+func (x PartitionState_SinceRestore) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PartitionState_SinceRestore) Descriptor() protoreflect.EnumDescriptor {
+	return file_partition_proto_enumTypes[1].Descriptor()
+}
+
+func (PartitionState_SinceRestore) Type() protoreflect.EnumType {
+	return &file_partition_proto_enumTypes[1]
+}
+
+func (x PartitionState_SinceRestore) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PartitionState_SinceRestore.Descriptor instead.
+func (PartitionState_SinceRestore) EnumDescriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{10, 0}
+}
+
 type MergeCommand_Step int32
 
 const (
@@ -111,11 +161,11 @@ func (x MergeCommand_Step) String() string {
 }
 
 func (MergeCommand_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_partition_proto_enumTypes[1].Descriptor()
+	return file_partition_proto_enumTypes[2].Descriptor()
 }
 
 func (MergeCommand_Step) Type() protoreflect.EnumType {
-	return &file_partition_proto_enumTypes[1]
+	return &file_partition_proto_enumTypes[2]
 }
 
 func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
@@ -1038,30 +1088,31 @@ func (x *Cell) GetHosts() []string {
 
 // PartitionState is everything replicated about a partition but its keys.
 type PartitionState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Level         uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"` // the highest that its log has held: see package level
-	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	AppliedTerm   uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
-	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items and their entries in indexes; an estimate while there is a census
-	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
-	TimestampUs   uint64                 `protobuf:"varint,9,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"` // its hybrid logical clock: the latest timestamp that it has given out
-	History       *HistoryState          `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`                            // absent unless its settings have had one
-	Indexes       []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                           // estimates likewise; those at the end may be missing if they are zero
-	Pledge        *Pledge                `protobuf:"bytes,30,opt,name=pledge,proto3" json:"pledge,omitempty"`
-	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
-	Denials       *Denials               `protobuf:"bytes,330,opt,name=denials,proto3" json:"denials,omitempty"`                            // absent unless there has been one
-	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"`                               // absent when none is under way
-	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"`                               // absent when items never expire
-	Fence         uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`                                // raised by whatever voids the evaluations under way
-	Feed          *FeedState             `protobuf:"bytes,240,opt,name=feed,proto3" json:"feed,omitempty"`                                  // absent unless the table has had a global index
-	FedEpoch      uint64                 `protobuf:"varint,241,opt,name=fed_epoch,json=fedEpoch,proto3" json:"fed_epoch,omitempty"`         // of a global index's partition: the latest epoch of a batch that it has taken
-	Transactions  *TransactionState      `protobuf:"bytes,340,opt,name=transactions,proto3" json:"transactions,omitempty"`                  // absent until it has had a lock, a commitment or a question about one
-	UnsettledAt   uint64                 `protobuf:"varint,28,opt,name=unsettled_at,json=unsettledAt,proto3" json:"unsettled_at,omitempty"` // the generation that its own last split began, until the entry that settles it
-	Cuts          []*Cut                 `protobuf:"bytes,610,rep,name=cuts,proto3" json:"cuts,omitempty"`                                  // of backups: the latest of each scope that it has reached
-	Comparison    *Comparison            `protobuf:"bytes,770,opt,name=comparison,proto3" json:"comparison,omitempty"`                      // absent until its log has held level.Comparisons
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Desc          *Descriptor                 `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
+	Settings      *Settings                   `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Level         uint32                      `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"` // the highest that its log has held: see package level
+	Applied       uint64                      `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	AppliedTerm   uint64                      `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	ClockMs       uint64                      `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
+	Bytes         int64                       `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items and their entries in indexes; an estimate while there is a census
+	Items         int64                       `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
+	TimestampUs   uint64                      `protobuf:"varint,9,opt,name=timestamp_us,json=timestampUs,proto3" json:"timestamp_us,omitempty"` // its hybrid logical clock: the latest timestamp that it has given out
+	History       *HistoryState               `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`                            // absent unless its settings have had one
+	Indexes       []*IndexCount               `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                           // estimates likewise; those at the end may be missing if they are zero
+	Pledge        *Pledge                     `protobuf:"bytes,30,opt,name=pledge,proto3" json:"pledge,omitempty"`
+	Dedup         *Dedup                      `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
+	Denials       *Denials                    `protobuf:"bytes,330,opt,name=denials,proto3" json:"denials,omitempty"`                            // absent unless there has been one
+	Census        *Census                     `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"`                               // absent when none is under way
+	Expiry        *Expiry                     `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"`                               // absent when items never expire
+	Fence         uint64                      `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`                                // raised by whatever voids the evaluations under way
+	Feed          *FeedState                  `protobuf:"bytes,240,opt,name=feed,proto3" json:"feed,omitempty"`                                  // absent unless the table has had a global index
+	FedEpoch      uint64                      `protobuf:"varint,241,opt,name=fed_epoch,json=fedEpoch,proto3" json:"fed_epoch,omitempty"`         // of a global index's partition: the latest epoch of a batch that it has taken
+	Transactions  *TransactionState           `protobuf:"bytes,340,opt,name=transactions,proto3" json:"transactions,omitempty"`                  // absent until it has had a lock, a commitment or a question about one
+	UnsettledAt   uint64                      `protobuf:"varint,28,opt,name=unsettled_at,json=unsettledAt,proto3" json:"unsettled_at,omitempty"` // the generation that its own last split began, until the entry that settles it
+	Cuts          []*Cut                      `protobuf:"bytes,610,rep,name=cuts,proto3" json:"cuts,omitempty"`                                  // of backups: the latest of each scope that it has reached
+	Comparison    *Comparison                 `protobuf:"bytes,770,opt,name=comparison,proto3" json:"comparison,omitempty"`                      // absent until its log has held level.Comparisons
+	SinceRestore  PartitionState_SinceRestore `protobuf:"varint,1480,opt,name=since_restore,json=sinceRestore,proto3,enum=heatsink.v1.PartitionState_SinceRestore" json:"since_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1306,13 @@ func (x *PartitionState) GetComparison() *Comparison {
 		return x.Comparison
 	}
 	return nil
+}
+
+func (x *PartitionState) GetSinceRestore() PartitionState_SinceRestore {
+	if x != nil {
+		return x.SinceRestore
+	}
+	return PartitionState_NOT_TRACKED
 }
 
 // A Pledge bounds what a partition's leader has admitted large items ahead of. A new leader makes up for that much.
@@ -3587,7 +3645,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xb4\a\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xbf\b\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -3614,7 +3672,13 @@ const file_partition_proto_rawDesc = "" +
 	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cuts\x128\n" +
 	"\n" +
 	"comparison\x18\x82\x06 \x01(\v2\x17.heatsink.v1.ComparisonR\n" +
-	"comparisonJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
+	"comparison\x12N\n" +
+	"\rsince_restore\x18\xc8\v \x01(\x0e2(.heatsink.v1.PartitionState.SinceRestoreR\fsinceRestore\"9\n" +
+	"\fSinceRestore\x12\x0f\n" +
+	"\vNOT_TRACKED\x10\x00\x12\f\n" +
+	"\bUNEDITED\x10\x01\x12\n" +
+	"\n" +
+	"\x06EDITED\x10\x02J\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x01R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x18\n" +
@@ -3815,147 +3879,149 @@ func file_partition_proto_rawDescGZIP() []byte {
 	return file_partition_proto_rawDescData
 }
 
-var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_partition_proto_goTypes = []any{
-	(Member_Role)(0),             // 0: heatsink.v1.Member.Role
-	(MergeCommand_Step)(0),       // 1: heatsink.v1.MergeCommand.Step
-	(*Descriptor)(nil),           // 2: heatsink.v1.Descriptor
-	(*Merge)(nil),                // 3: heatsink.v1.Merge
-	(*Reshaping)(nil),            // 4: heatsink.v1.Reshaping
-	(*LogPosition)(nil),          // 5: heatsink.v1.LogPosition
-	(*Member)(nil),               // 6: heatsink.v1.Member
-	(*Settings)(nil),             // 7: heatsink.v1.Settings
-	(*Preparation)(nil),          // 8: heatsink.v1.Preparation
-	(*Directory)(nil),            // 9: heatsink.v1.Directory
-	(*FeedHosts)(nil),            // 10: heatsink.v1.FeedHosts
-	(*Cell)(nil),                 // 11: heatsink.v1.Cell
-	(*PartitionState)(nil),       // 12: heatsink.v1.PartitionState
-	(*Pledge)(nil),               // 13: heatsink.v1.Pledge
-	(*PledgeCommand)(nil),        // 14: heatsink.v1.PledgeCommand
-	(*Dedup)(nil),                // 15: heatsink.v1.Dedup
-	(*DenialsCommand)(nil),       // 16: heatsink.v1.DenialsCommand
-	(*Denials)(nil),              // 17: heatsink.v1.Denials
-	(*DateRange)(nil),            // 18: heatsink.v1.DateRange
-	(*Census)(nil),               // 19: heatsink.v1.Census
-	(*Expiry)(nil),               // 20: heatsink.v1.Expiry
-	(*Command)(nil),              // 21: heatsink.v1.Command
-	(*WriteCommand)(nil),         // 22: heatsink.v1.WriteCommand
-	(*Change)(nil),               // 23: heatsink.v1.Change
-	(*DisputeCommand)(nil),       // 24: heatsink.v1.DisputeCommand
-	(*SplitCommand)(nil),         // 25: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),         // 26: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),          // 27: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),        // 28: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),         // 29: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),            // 30: heatsink.v1.SweptItem
-	(*CensusStep)(nil),           // 31: heatsink.v1.CensusStep
-	(*PassStep)(nil),             // 32: heatsink.v1.PassStep
-	(*Throughput)(nil),           // 33: heatsink.v1.Throughput
-	(*Reshaping_Piece)(nil),      // 34: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),         // 35: heatsink.v1.Dedup.Volume
-	(*DenialsCommand_Block)(nil), // 36: heatsink.v1.DenialsCommand.Block
-	(*Denials_Volume)(nil),       // 37: heatsink.v1.Denials.Volume
-	(*DisputeCommand_Item)(nil),  // 38: heatsink.v1.DisputeCommand.Item
-	(*HistorySettings)(nil),      // 39: heatsink.v1.HistorySettings
-	(*IndexedTable)(nil),         // 40: heatsink.v1.IndexedTable
-	(*HistoryState)(nil),         // 41: heatsink.v1.HistoryState
-	(*IndexCount)(nil),           // 42: heatsink.v1.IndexCount
-	(*FeedState)(nil),            // 43: heatsink.v1.FeedState
-	(*TransactionState)(nil),     // 44: heatsink.v1.TransactionState
-	(*Cut)(nil),                  // 45: heatsink.v1.Cut
-	(*Comparison)(nil),           // 46: heatsink.v1.Comparison
-	(*ShipCommand)(nil),          // 47: heatsink.v1.ShipCommand
-	(*Misdating)(nil),            // 48: heatsink.v1.Misdating
-	(*FeedCommand)(nil),          // 49: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),       // 50: heatsink.v1.EntriesCommand
-	(*TransactionCommand)(nil),   // 51: heatsink.v1.TransactionCommand
-	(*CompareCommand)(nil),       // 52: heatsink.v1.CompareCommand
-	(*Lock)(nil),                 // 53: heatsink.v1.Lock
-	(*Commitment)(nil),           // 54: heatsink.v1.Commitment
-	(*Undo)(nil),                 // 55: heatsink.v1.Undo
-	(*EntryChange)(nil),          // 56: heatsink.v1.EntryChange
-	(*TrimStep)(nil),             // 57: heatsink.v1.TrimStep
-	(*Dispute)(nil),              // 58: heatsink.v1.Dispute
+	(Member_Role)(0),                 // 0: heatsink.v1.Member.Role
+	(PartitionState_SinceRestore)(0), // 1: heatsink.v1.PartitionState.SinceRestore
+	(MergeCommand_Step)(0),           // 2: heatsink.v1.MergeCommand.Step
+	(*Descriptor)(nil),               // 3: heatsink.v1.Descriptor
+	(*Merge)(nil),                    // 4: heatsink.v1.Merge
+	(*Reshaping)(nil),                // 5: heatsink.v1.Reshaping
+	(*LogPosition)(nil),              // 6: heatsink.v1.LogPosition
+	(*Member)(nil),                   // 7: heatsink.v1.Member
+	(*Settings)(nil),                 // 8: heatsink.v1.Settings
+	(*Preparation)(nil),              // 9: heatsink.v1.Preparation
+	(*Directory)(nil),                // 10: heatsink.v1.Directory
+	(*FeedHosts)(nil),                // 11: heatsink.v1.FeedHosts
+	(*Cell)(nil),                     // 12: heatsink.v1.Cell
+	(*PartitionState)(nil),           // 13: heatsink.v1.PartitionState
+	(*Pledge)(nil),                   // 14: heatsink.v1.Pledge
+	(*PledgeCommand)(nil),            // 15: heatsink.v1.PledgeCommand
+	(*Dedup)(nil),                    // 16: heatsink.v1.Dedup
+	(*DenialsCommand)(nil),           // 17: heatsink.v1.DenialsCommand
+	(*Denials)(nil),                  // 18: heatsink.v1.Denials
+	(*DateRange)(nil),                // 19: heatsink.v1.DateRange
+	(*Census)(nil),                   // 20: heatsink.v1.Census
+	(*Expiry)(nil),                   // 21: heatsink.v1.Expiry
+	(*Command)(nil),                  // 22: heatsink.v1.Command
+	(*WriteCommand)(nil),             // 23: heatsink.v1.WriteCommand
+	(*Change)(nil),                   // 24: heatsink.v1.Change
+	(*DisputeCommand)(nil),           // 25: heatsink.v1.DisputeCommand
+	(*SplitCommand)(nil),             // 26: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),             // 27: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),              // 28: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),            // 29: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),             // 30: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),                // 31: heatsink.v1.SweptItem
+	(*CensusStep)(nil),               // 32: heatsink.v1.CensusStep
+	(*PassStep)(nil),                 // 33: heatsink.v1.PassStep
+	(*Throughput)(nil),               // 34: heatsink.v1.Throughput
+	(*Reshaping_Piece)(nil),          // 35: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),             // 36: heatsink.v1.Dedup.Volume
+	(*DenialsCommand_Block)(nil),     // 37: heatsink.v1.DenialsCommand.Block
+	(*Denials_Volume)(nil),           // 38: heatsink.v1.Denials.Volume
+	(*DisputeCommand_Item)(nil),      // 39: heatsink.v1.DisputeCommand.Item
+	(*HistorySettings)(nil),          // 40: heatsink.v1.HistorySettings
+	(*IndexedTable)(nil),             // 41: heatsink.v1.IndexedTable
+	(*HistoryState)(nil),             // 42: heatsink.v1.HistoryState
+	(*IndexCount)(nil),               // 43: heatsink.v1.IndexCount
+	(*FeedState)(nil),                // 44: heatsink.v1.FeedState
+	(*TransactionState)(nil),         // 45: heatsink.v1.TransactionState
+	(*Cut)(nil),                      // 46: heatsink.v1.Cut
+	(*Comparison)(nil),               // 47: heatsink.v1.Comparison
+	(*ShipCommand)(nil),              // 48: heatsink.v1.ShipCommand
+	(*Misdating)(nil),                // 49: heatsink.v1.Misdating
+	(*FeedCommand)(nil),              // 50: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),           // 51: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil),       // 52: heatsink.v1.TransactionCommand
+	(*CompareCommand)(nil),           // 53: heatsink.v1.CompareCommand
+	(*Lock)(nil),                     // 54: heatsink.v1.Lock
+	(*Commitment)(nil),               // 55: heatsink.v1.Commitment
+	(*Undo)(nil),                     // 56: heatsink.v1.Undo
+	(*EntryChange)(nil),              // 57: heatsink.v1.EntryChange
+	(*TrimStep)(nil),                 // 58: heatsink.v1.TrimStep
+	(*Dispute)(nil),                  // 59: heatsink.v1.Dispute
 }
 var file_partition_proto_depIdxs = []int32{
-	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
-	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
-	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	34, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
+	7,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
+	5,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
+	4,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
+	35, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	33, // 5: heatsink.v1.Settings.warm:type_name -> heatsink.v1.Throughput
-	39, // 6: heatsink.v1.Settings.history:type_name -> heatsink.v1.HistorySettings
-	40, // 7: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
-	8,  // 8: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
-	11, // 9: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
-	10, // 10: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
-	2,  // 11: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	7,  // 12: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	41, // 13: heatsink.v1.PartitionState.history:type_name -> heatsink.v1.HistoryState
-	42, // 14: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
-	13, // 15: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
-	15, // 16: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	17, // 17: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
-	19, // 18: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	20, // 19: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	43, // 20: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
-	44, // 21: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
-	45, // 22: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
-	46, // 23: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
-	13, // 24: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	35, // 25: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	18, // 26: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	36, // 27: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
-	37, // 28: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
-	42, // 29: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	22, // 30: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	25, // 31: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 32: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	28, // 33: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	29, // 34: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	14, // 35: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	26, // 36: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	27, // 37: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	47, // 38: heatsink.v1.Command.ship:type_name -> heatsink.v1.ShipCommand
-	48, // 39: heatsink.v1.Command.misdating:type_name -> heatsink.v1.Misdating
-	49, // 40: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	50, // 41: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	16, // 42: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
-	51, // 43: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
-	45, // 44: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
-	52, // 45: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
-	24, // 46: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
-	23, // 47: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	22, // 48: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	53, // 49: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
-	54, // 50: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
-	55, // 51: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
-	56, // 52: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	56, // 53: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	38, // 54: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
-	2,  // 55: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 56: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 57: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 58: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 59: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	31, // 60: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	32, // 61: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	57, // 62: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
-	56, // 63: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	56, // 64: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	55, // 65: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
-	30, // 66: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	42, // 67: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	30, // 68: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	18, // 69: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	23, // 70: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
-	58, // 71: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	34, // 5: heatsink.v1.Settings.warm:type_name -> heatsink.v1.Throughput
+	40, // 6: heatsink.v1.Settings.history:type_name -> heatsink.v1.HistorySettings
+	41, // 7: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	9,  // 8: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
+	12, // 9: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
+	11, // 10: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
+	3,  // 11: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	8,  // 12: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	42, // 13: heatsink.v1.PartitionState.history:type_name -> heatsink.v1.HistoryState
+	43, // 14: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	14, // 15: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
+	16, // 16: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	18, // 17: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
+	20, // 18: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	21, // 19: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	44, // 20: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
+	45, // 21: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
+	46, // 22: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
+	47, // 23: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
+	1,  // 24: heatsink.v1.PartitionState.since_restore:type_name -> heatsink.v1.PartitionState.SinceRestore
+	14, // 25: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	36, // 26: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	19, // 27: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	37, // 28: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
+	38, // 29: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
+	43, // 30: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	23, // 31: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	26, // 32: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	8,  // 33: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	29, // 34: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	30, // 35: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	15, // 36: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	27, // 37: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	28, // 38: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	48, // 39: heatsink.v1.Command.ship:type_name -> heatsink.v1.ShipCommand
+	49, // 40: heatsink.v1.Command.misdating:type_name -> heatsink.v1.Misdating
+	50, // 41: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	51, // 42: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	17, // 43: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	52, // 44: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	46, // 45: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
+	53, // 46: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
+	25, // 47: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
+	24, // 48: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	23, // 49: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	54, // 50: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	55, // 51: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	56, // 52: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
+	57, // 53: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	57, // 54: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	39, // 55: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
+	3,  // 56: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	2,  // 57: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	4,  // 58: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	5,  // 59: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	16, // 60: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	32, // 61: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	33, // 62: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	58, // 63: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
+	57, // 64: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	57, // 65: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	56, // 66: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
+	31, // 67: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	43, // 68: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	31, // 69: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	19, // 70: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	24, // 71: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
+	59, // 72: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3995,7 +4061,7 @@ func file_partition_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,

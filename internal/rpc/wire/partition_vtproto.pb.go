@@ -358,6 +358,7 @@ func (m *PartitionState) CloneVT() *PartitionState {
 	r.Transactions = m.Transactions.CloneVT()
 	r.UnsettledAt = m.UnsettledAt
 	r.Comparison = m.Comparison.CloneVT()
+	r.SinceRestore = m.SinceRestore
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexCount, len(rhs))
 		for k, v := range rhs {
@@ -1843,6 +1844,9 @@ func (this *PartitionState) EqualVT(that *PartitionState) bool {
 		}
 	}
 	if !this.Comparison.EqualVT(that.Comparison) {
+		return false
+	}
+	if this.SinceRestore != that.SinceRestore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4231,6 +4235,13 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SinceRestore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceRestore))
+		i--
+		dAtA[i] = 0x5c
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Comparison != nil {
 		size, err := m.Comparison.MarshalToSizedBufferVT(dAtA[:i])
@@ -6983,6 +6994,9 @@ func (m *PartitionState) SizeVT() (n int) {
 	if m.Comparison != nil {
 		l = m.Comparison.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SinceRestore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SinceRestore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10636,6 +10650,25 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceRestore", wireType)
+			}
+			m.SinceRestore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceRestore |= PartitionState_SinceRestore(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18328,6 +18361,25 @@ func (m *PartitionState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceRestore", wireType)
+			}
+			m.SinceRestore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceRestore |= PartitionState_SinceRestore(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

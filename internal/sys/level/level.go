@@ -81,9 +81,10 @@ const (
 	ClockSettings Level = 6 // an operator can set the cluster's clock, and a leader can withdraw a misdating
 
 	// Backups and restores.
-	SetMakers   Level = 6 // a backup set says which cluster made it
-	ParentLines Level = 6 // the catalog remembers its last line of manifests until the next has one
-	CopiedLines Level = 6 // a line of manifests says that it began on old copies of its ancestor's disks
+	SetMakers      Level = 6 // a backup set says which cluster made it
+	ParentLines    Level = 6 // the catalog remembers its last line of manifests until the next has one
+	CopiedLines    Level = 6 // a line of manifests says that it began on old copies of its ancestor's disks
+	EditedRestores Level = 6 // a restored partition records that it has been written to
 
 	// Deletions.
 	ClosingTables Level = 6 // a deletion waits for the table's history
@@ -191,7 +192,7 @@ var introduced = map[Level][]string{
 		"Ping.clock_us", "Ping.clock_setting", "NodeReport.clock", "NodeReportAck.clock", "Changes.clock", "Shipment.clock_setting", "HistoryResult.clock_setting", "ClusterStatus.clock_disputed_ms",
 
 		// Backups and restores.
-		"BackupSet.line", "BackupSet.control", "ShippingRecord.parent", "Ancestor.copied",
+		"BackupSet.line", "BackupSet.control", "ShippingRecord.parent", "Ancestor.copied", "PartitionState.since_restore", "PartitionStatus.edited", "Restore.edited",
 		// Which cluster is meant. These need no gate: the catalog has nothing of them, and release 0.5 does without.
 		"TimelinesRequest.line", "TimelineList.clusters", "Timeline.deleted_here", "Transfer.line", "Transfer.round",
 
