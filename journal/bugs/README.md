@@ -278,7 +278,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [F66](f66-steady-keys-whose-items-grow.md) | steady keys whose items grew got 42% of their neighbours' writes refused | fixed |
 | [F80](f80-a-cut-made-a-transaction-pay-twice.md) | after a backup, a large transaction was throttled once at each router | fixed |
 | [F81](f81-a-slow-election-after-a-one-way-cut.md) | an election after a one-way cut can take over 1.5 s | fixed |
-| [F82](f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | partly fixed |
+| [F82](f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | **partly open** |
 | [F91](f91-unknown-after-a-handover.md) | a planned handover could leave a transaction unknown | fixed |
 | [F92](f92-a-router-blames-its-link.md) | an overloaded router had a healthy leader replaced | fixed |
 | [H51](h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
@@ -385,7 +385,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H58](h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
 | [H55](h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
 | [H56](h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
-| [D281](d281-a-set-given-up-after-a-move.md) | a set that is given up just after control has moved leaves its backups | fixed |
+| [D281](d281-a-set-given-up-after-a-move.md) | a set that is given up just after control has moved leaves its backups | **partly open** |
 | [H181](h181-a-notice-outlives-its-restore.md) | a backup can't be deleted for 10 minutes after release 0.3 has ended its restore | ended: no release runs beside 0.3 any more |
 | [H182](h182-a-price-found-in-two-steps.md) | a write whose price is found in two steps is refused, though that is saved up | open |
 | [H183](h183-the-least-budget-is-not-enough.md) | the least budget that a transaction is told doesn't serve it | open |
@@ -549,7 +549,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 
 | | what happened | state |
 |---|---|---|
-| [D1100](d1100-a-set-takes-a-tables-successor.md) | a complete set lacked a table that was deleted while it was being made, or held its empty successor | fixed |
+| [D1100](d1100-a-set-takes-a-tables-successor.md) | a complete set lacked a table that was deleted while it was being made, or held its empty successor | **partly open** |
 | [D1101](d1101-a-settled-transaction-is-restored-in-half.md) | after `settle-locks --commit`, restores of healthy tables split acknowledged transactions | fixed |
 | [D1102](d1102-a-restore-takes-stale-settings.md) | a restore to a time got the indexes, budget and tags of up to a minute ago | fixed |
 | [D1103](d1103-a-clone-takes-the-originals-past.md) | a clone's restore of its own table gave the original's items | fixed |
@@ -578,6 +578,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D1482](d1482-a-compressed-file-among-plain-ones.md) | a gzipped file among plain ones gave a wrong count of errors | fixed |
 | [H1483](h1483-a-name-that-is-not-utf-8.md) | a file's name that isn't UTF-8 held an import up | fixed |
 | [D1484](d1484-a-stalled-history-keeps-a-set-out.md) | `--at latest` restored a lost cluster's stalled history, and kept a newer set out | fixed |
+| [D1485](d1485-a-killed-follower-leaves-ready.md) | `promote` gives no warning for a standby whose follower was killed long before | open |
 | [D1026](d1026-a-token-returns-another-clusters-export.md) | a `ClientToken` returned another cluster's export or import, and nothing was done | fixed |
 | [D1240](d1240-a-copy-deletes-the-originals-backup.md) | deleting a `FAILED` backup in a copy of a cluster deleted the original's | fixed |
 | [D1241](d1241-a-restore-of-nothing-succeeds.md) | `restore-all` of an empty set succeeded | fixed |
@@ -625,7 +626,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D1043](d1043-a-deleted-index-stops-a-standby.md) | a deleted index stopped a standby, and `promote` didn't say so | fixed |
 | [D1044](d1044-later-losses-are-never-named.md) | settings that were lost after the start were never named | fixed |
 | [D1120](d1120-a-cutover-trusts-a-stale-router.md) | a cutover believed a router that was cut off from control | fixed |
-| [D1121](d1121-a-plain-copy-applies-a-write-again.md) | a table that moved in without `--follow` applied a UUIDv7 write again | fixed |
+| [D1121](d1121-a-plain-copy-applies-a-write-again.md) | a table that moved in without `--follow` applied a UUIDv7 write again | **partly open** |
 | [D1122](d1122-verify-goes-on-from-an-old-pass.md) | `--verify` went on from an earlier run's pass | fixed |
 | [D1123](d1123-a-restored-standby-is-ready-with-half.md) | a standby that was restored to a second of its first copy was ready | fixed |
 | [D1124](d1124-an-announcement-is-dropped-in-silence.md) | a move left a table's announcement behind in silence | fixed |

@@ -11,3 +11,4 @@ A set of 120 tables had begun. Two whose turn had not come were deleted, and one
 **Not built.** Refusing the deletion until the table's turn would block `DeleteTable` for hours at 30,000 tables. Copying the table out of turn would save its items, but the catalog has only a place in the list, on which cuts, elections and the giving up of a set all rely. So the deleted table's items are still in no backup of this set.
 
 **Tests.** `TestASetTakesNoTableThatHasReplacedAListedOne`, which used to demand the opposite, `TestASetThatLacksADeletedTableIsIncompleteAndLetsOlderOnesExpire` and `TestARestoreNamesATableThatWasDeletedBeforeItsTurnInTheSet`.
+`TestASetHoldsATableThatIsDeletedBeforeItsTurn` is marked as failing.

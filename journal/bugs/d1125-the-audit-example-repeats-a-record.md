@@ -6,4 +6,4 @@
 
 **Fix.** The two lines are swapped.
 
-**Test.** Only the check's own script, which now gets 1,000. `.ci/clients` runs the example, but doesn't resume it.
+**Test.** `.ci/clients` runs the example again, and resumes it after each record.

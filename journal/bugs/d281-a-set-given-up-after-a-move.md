@@ -15,3 +15,4 @@
 **Since then.** [Only the founding that began a set writes under its ID](../backup-writers.md). A later one lists the set as failed, which replaced that fix and its tests.
 
 The cost above was later judged the worse bug ([D1240](d1240-a-copy-deletes-the-originals-backup.md)). Deleting a failed set now leaves its finished backups on purpose, and the command says so.
+No command deletes them together: `TestAFailedSetsBackupsCanBeDeletedWithIt` is marked as failing.

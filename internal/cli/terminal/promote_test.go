@@ -1,8 +1,11 @@
 package terminal
 
 import (
+	"regexp"
 	"strings"
 	"testing"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 func standbyThatIs(state string) map[string]string {
@@ -20,5 +23,17 @@ func TestAStandbyThatWasRestoredToATimeStaysClosedUnlessItWasReady(t *testing.T)
 		if !strings.Contains(said(err), want) {
 			t.Error(said(err))
 		}
+	}
+}
+
+// These tags are all that a follower leaves when it is killed, however long ago.
+func TestPromoteSaysUpToWhenATableWasFollowed(t *testing.T) {
+	if knownbug.Fails(t, "D1485", `it gives no time: Opened 1 tables`) {
+		return
+	}
+	access, said := routerThatAnswers(t, standbyThatIs("ready"))
+	out := said((&Promote{Names: []string{"players"}, AcceptLoss: true, Access: access}).Run(t.Context()))
+	if !regexp.MustCompile(`\d\d:\d\d|may lack`).MatchString(out) {
+		t.Error("it gives no time:", out)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"heatsink/internal/control/controller"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/wait"
@@ -330,6 +331,21 @@ func TestASetIsIncompleteOnceOneOfItsBackupsHasBeenDeleted(t *testing.T) {
 
 // D1100.
 func TestASetThatLacksADeletedTableIsIncompleteAndLetsOlderOnesExpire(t *testing.T) {
+	if set := setWhoseLastTableIsDeleted(t); set.Status != wire.BackupSet_INCOMPLETE || set.Done != 60 || set.Problem == "" || !supersedes(set) {
+		t.Error(set)
+	}
+}
+
+func TestASetHoldsATableThatIsDeletedBeforeItsTurn(t *testing.T) {
+	if knownbug.Fails(t, "D1100", `it holds 60 of 61 tables`) {
+		return
+	}
+	if set := setWhoseLastTableIsDeleted(t); set.Done != set.Tables {
+		t.Errorf("it holds %d of %d tables", set.Done, set.Tables)
+	}
+}
+
+func setWhoseLastTableIsDeleted(t *testing.T) (set *wire.BackupSet) {
 	withSets(t, Schedule{}, func(c *setCluster) {
 		c.elect(func(s *Sets) {
 			c.addTables(s, 60)
@@ -343,9 +359,8 @@ func TestASetThatLacksADeletedTableIsIncompleteAndLetsOlderOnesExpire(t *testing
 				_, err = s.DeleteTable(now, c.origin().Call, last)
 				c.check(err)
 			})
-			if set := c.after(s, 0)[0]; set.Status != wire.BackupSet_INCOMPLETE || set.Done != 60 || set.Problem == "" || !supersedes(set) {
-				c.Error(set)
-			}
+			set = c.after(s, 0)[0]
 		})
 	})
+	return set
 }

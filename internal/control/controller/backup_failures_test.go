@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -128,6 +129,22 @@ func TestDeletingASetDeletesItsMembersUnlessAnotherFoundingBeganIt(t *testing.T)
 		if (got == nil) != founded || got != nil && (got.Tables != 1 || got.Started != 0 || got.Problem != "") || len(w.BackupSets.Failed()) > 0 {
 			t.Errorf("after a founding: %t: the sets are %v", founded, w.BackupSets.record)
 		}
+	}
+}
+
+// A fix will need the operator's word that this cluster is no copy, which this test must then give.
+func TestAFailedSetsBackupsCanBeDeletedWithIt(t *testing.T) {
+	if knownbug.Fails(t, "D281", `the set has gone, and its backups are left`) {
+		return
+	}
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	w.beginWork()
+	w.goBack(w.catalog)
+	w.wantWorkToHaveFailed()
+	wantCode(t, "deleting it", w.BackupSets.Delete(w.clock, w.BackupSets.Failed()[0]), codes.OK)
+	if w.BackupSets.Current() == nil {
+		t.Error("the set has gone, and its backups are left")
 	}
 }
 
