@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,5 +64,18 @@ func TestAHotKeyIsToldOfAnUnreachableLeaderOnlyOnceThatIsSuspected(t *testing.T)
 	}
 	if len(later.refused) != 1 || later.refused[wire.Refusal_UNREACHABLE] != 200 {
 		t.Errorf("later: %+v", later)
+	}
+}
+
+// Only the leader's own word ends a router's doubt of it, and a cut keeps that word away (bug 1540).
+func TestALeaderThatWasDisownedIsComplainedOfOnceItIsSilent(t *testing.T) {
+	b := newBench(10_000)
+	table := b.table(1)
+	b.leaderless = true // "a" was named a moment before it could serve
+	b.send(table, 7, new(tally))
+	b.run(ms, func() {})
+	b.paused = "a"
+	if b.run(3*time.Second, func() {}); b.complaints == 0 || !slices.Equal(b.OutOfReach(), []string{"a"}) {
+		t.Errorf("there were %d complaints, of %v", b.complaints, b.OutOfReach())
 	}
 }

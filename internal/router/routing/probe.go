@@ -75,7 +75,7 @@ func (r *Router) sendProbes(n *node) {
 		c := &call{table: q.table, began: r.now, deadline: r.now + probeTimeout + n.link.Allowance(2), asker: q.asker}
 		c.to = target{q.table.routes.at(q.hash).route, n}
 		c.req = &wire.Request{Table: q.table.id, Hash: q.hash, Kind: wire.Request_PROBE}
-		to := q.table.routes.at(q.hash)
+		to := q.table.routes.presumed(q.hash)
 		if complains, onlyBadLink := r.complains(q.asker, to.leader, n); complains {
 			c.req.LeaderUnreachable, c.req.UnreachableReplica, c.req.OnlyBadLink = true, to.replicaOfLeader(), onlyBadLink
 			r.noteOutOfReach(to.leader, onlyBadLink)

@@ -69,12 +69,26 @@ func (r *routes) learn(route *wire.Route) bool {
 	if !r.isNews(route) {
 		return false
 	}
-	t := &target{route: route}
-	if leader := route.Desc.Member(route.Leader); leader != nil {
-		t.leader = r.nodeAt(leader.Address)
-	}
-	r.Set(route.Desc.Range(), t)
+	r.Set(route.Desc.Range(), &target{route, r.leaderIn(route)})
 	return true
+}
+
+// leaderIn returns nil if the route names no leader.
+func (r *routes) leaderIn(route *wire.Route) *node {
+	if leader := route.Desc.Member(route.Leader); leader != nil {
+		return r.nodeAt(leader.Address)
+	}
+	return nil
+}
+
+// presumed is at, with the leader that the route names in place of one that has been disowned.
+// That one may well lead, and be unable to say so.
+func (r *routes) presumed(hash uint64) target {
+	t := *r.at(hash)
+	if t.leader == nil {
+		t.leader = r.leaderIn(t.route)
+	}
+	return t
 }
 
 // disown stops sending to a leader that has turned a request away, unless the route has changed since.
