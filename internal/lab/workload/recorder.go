@@ -36,10 +36,9 @@ type Recorder struct {
 	lastOp  atomic.Uint64
 	unfiled stack[history.Attempt] // on their way to attempts
 
-	mu     sync.Mutex
-	faults []history.Fault
-	// attempts are in chunks, since copying a million of them to a larger slice can stop every client for seconds.
-	attempts [][]history.Attempt
+	mu       sync.Mutex
+	faults   []history.Fault
+	attempts ledger
 }
 
 // New returns a recorder for the routers, given as HOST:PORT.
@@ -83,7 +82,7 @@ func (rec *Recorder) History() *history.History {
 	rec.fileLocked()
 	return &history.History{
 		Faults:   slices.Clone(rec.faults),
-		Attempts: slices.Concat(rec.attempts...),
+		Attempts: rec.attempts.all(),
 	}
 }
 
@@ -123,13 +122,8 @@ func (rec *Recorder) add(a history.Attempt) {
 }
 
 func (rec *Recorder) fileLocked() {
-	const chunk = 4096
 	for _, a := range rec.unfiled.drain() {
-		if n := len(rec.attempts); n == 0 || len(rec.attempts[n-1]) == chunk {
-			rec.attempts = append(rec.attempts, make([]history.Attempt, 0, chunk))
-		}
-		last := &rec.attempts[len(rec.attempts)-1]
-		*last = append(*last, a)
+		rec.attempts.add(a)
 	}
 }
 
