@@ -82,7 +82,11 @@ func powerCutAndOneStaysDown(e *episode) error {
 }
 
 // awaitReplicated outlasts the few seconds for which a node that has caught up from an old disk still takes no operator's word.
+//
+// A zone's only node isn't replicated until it has got back all that a drain took, and drains that went on could put that off for ever.
 func awaitReplicated(e *episode) error {
+	e.rig.noDrains.Store(true)
+	defer e.rig.noDrains.Store(false)
 	ctx, cancel := context.WithTimeout(e.ctx, recoveryLimit)
 	defer cancel()
 	return workload.Until(ctx, func() error {

@@ -62,6 +62,9 @@ func (r *Rig) Mover(each time.Duration) func(context.Context) {
 	return func(ctx context.Context) {
 		rng := rand.New(rand.NewPCG(r.seed, 3<<32))
 		for wait.For(ctx, each/4) {
+			if r.noDrains.Load() {
+				continue
+			}
 			partitions, _ := r.Describe(ctx, pick(rng, r.busy).Table)
 			if len(partitions) == 0 {
 				continue

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/cli/client"
@@ -51,7 +52,8 @@ type Rig struct {
 	backups    []workload.Backup
 	indexed    []indexedTable
 	consumers  []*workload.Consumer
-	stalled    error // why the script ended early
+	stalled    error       // why the script ended early
+	noDrains   atomic.Bool // the Mover is to begin none
 }
 
 // Start starts a cluster in cfg.Dir, where the history will go too.
