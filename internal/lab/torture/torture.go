@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -42,6 +43,9 @@ const (
 	drainPeriod    = 8 * time.Second
 	backupInterval = 10 * time.Second
 )
+
+// clientsGCPercent makes collections rarer. Each searches the stacks of all the clients that a fault has parked, and holds up the others.
+const clientsGCPercent = 400
 
 // Config is the command line of heatsink-lab torture.
 type Config struct {
@@ -97,7 +101,9 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 			others = append(others, func(ctx context.Context) { rig.survey(ctx, table.Name) })
 		}
 	}
+	usual := debug.SetGCPercent(clientsGCPercent)
 	rig.Under(ctx, append(crowds, markets...), script, others...)
+	debug.SetGCPercent(usual) // the check holds gigabytes
 	report, err := rig.Verdict(ctx)
 	fmt.Fprintf(out, "%v\n%v\n", rig.Reshaped(), report)
 	return errors.Join(err, report.Err())
