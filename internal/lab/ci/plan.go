@@ -58,7 +58,7 @@ func (p *part) hung() string {
 	if p == known {
 		return "1h"
 	}
-	return "20m"
+	return "30m"
 }
 
 // plan lists every job, the most important first. The steps are those of .ci/run.
