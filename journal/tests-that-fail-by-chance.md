@@ -99,3 +99,17 @@ It doesn't see a wait that ends by a context or a `select`, a script's limits, o
 ## One that the reading missed
 
 `TestTheFoldersSecretsAndBackupsOfEarlierReleasesOpenWhole` failed in two runs of CI's jobs, each time for the review in which an on-demand table takes its new rules, up to a second after the level rises. First the table was `UPDATING` between a wait for `ACTIVE` and the next call. We mended that, saw that the same review could also fall between two surveys, and guessed that it came too soon to. It didn't. The test now waits for the new budgets, and then passed 16 runs of 16.
+
+## Three that had each failed once
+
+| test | cause |
+|---|---|
+| `TestEveryFeatureWorksAcrossAnyOneCutLink` | Probably [a real hang](bugs/h1540-a-disowned-leader-is-never-complained-of.md) in the router. |
+| `TestTorture` at full size | [Its own garbage collector](bugs/h1541-clients-waited-for-the-collector.md). |
+| `TestTorture/a_member_stays_down` | It raced with its own drains. |
+
+The last one failed before its power cut, and not after it, as we had thought. It first waits for every node's `/replicatedz`, which needs the partitions spread over the zones. Meanwhile the rig drained one node after another, and two of its four nodes are alone in their zones.
+A drain emptied one at 28 replicas a second. On a busy machine nodes look late, and control then moves one replica at a time, so they came back at one or two a second, until the next drain.
+In three runs that wait took 5, 20 and 41 s of its 90, and control's log showed it held by the zones in both long ones. The rig now begins no drain during the wait. Its check and limit are unchanged.
+
+**CI's own limits.** The store's tests under the race detector had taken 869 s, and a job counted as hung at 1,200. It now gets 1,800. New jobs that kept their guessed cores nearly half busy or more now have as many as the usual rule gives.

@@ -113,6 +113,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 
 | | what happened | state |
 |---|---|---|
+| [H1540](h1540-a-disowned-leader-is-never-complained-of.md) | one cut link could keep a partition from a router for good | fixed |
 | [H1](h1-pieces-refuse-each-other.md) | with one node of three lost, two pieces of a split refused each other's snapshots for ever | fixed |
 | [H2](h2-joint-configuration-has-no-leader.md) | a repair that had just entered its joint configuration never elected a leader | fixed |
 | [H3](h3-merge-never-ends.md) | a merge never ended once a member had made a range tombstone of it | fixed |
@@ -651,3 +652,4 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [checker](checker-drowned-in-reads-of-absence.md) | the check of linearizability ran out of time on a history that was right | fixed |
 | [ports](dev-lost-its-ports.md) | a `dev` cluster that had stopped could lose its ports, and then not resume | fixed |
 | [clients](clients-queued-for-a-lock.md) | on a busy machine the torture's clients queued for their own locks, and the routers were blamed | fixed |
+| [H1541](h1541-clients-waited-for-the-collector.md) | the torture's clients waited for their own garbage collector, and the routers were blamed | fixed |

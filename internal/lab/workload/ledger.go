@@ -13,7 +13,7 @@ const pageLength = 4096
 // A ledger keeps attempts in order. The zero value is empty.
 //
 // Until they are read, full pages are kept as bytes, which the garbage collector needn't search. It takes seconds to go through millions
-// of attempts, and holds the clients up meanwhile, which would be recorded as late answers. See journal/bugs/f1541-clients-waited-for-the-collector.md.
+// of attempts, and holds the clients up meanwhile, which would be recorded as late answers. See journal/bugs/h1541-clients-waited-for-the-collector.md.
 type ledger struct {
 	read   [][]history.Attempt
 	packed [][]byte
