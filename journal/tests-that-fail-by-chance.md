@@ -104,7 +104,7 @@ It doesn't see a wait that ends by a context or a `select`, a script's limits, o
 
 | test | cause |
 |---|---|
-| `TestEveryFeatureWorksAcrossAnyOneCutLink` | Probably [a real hang](bugs/h1540-a-disowned-leader-is-never-complained-of.md) in the router. |
+| `TestEveryFeatureWorksAcrossAnyOneCutLink` | [The rig's cut missed a connection](bugs/h1542-a-cut-missed-a-connection.md). |
 | `TestTorture` at full size | [Its own garbage collector](bugs/h1541-clients-waited-for-the-collector.md). |
 | `TestTorture/a_member_stays_down` | It raced with its own drains. |
 

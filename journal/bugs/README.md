@@ -653,3 +653,4 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [ports](dev-lost-its-ports.md) | a `dev` cluster that had stopped could lose its ports, and then not resume | fixed |
 | [clients](clients-queued-for-a-lock.md) | on a busy machine the torture's clients queued for their own locks, and the routers were blamed | fixed |
 | [H1541](h1541-clients-waited-for-the-collector.md) | the torture's clients waited for their own garbage collector, and the routers were blamed | fixed |
+| [H1542](h1542-a-cut-missed-a-connection.md) | the tests' cut of a link could leave one of its connections open | fixed |

@@ -1,6 +1,6 @@
 # H1540: one cut link could keep a partition from a router for good
 
-**Found by** reading, after `TestEveryFeatureWorksAcrossAnyOneCutLink` had failed once on a busy machine. With the link from one node to a router cut, the router couldn't reach one partition for 90 s. That run's logs were lost, so **that this was its cause is inferred**.
+**Found by** reading, in search of the cause of a test's failure. That turned out to be [another](h1542-a-cut-missed-a-connection.md), so this one has not been seen on real processes.
 
 **Cause.** A router that is turned away by a leader *disowns* it, and only that leader's own word or a newer route brings one back. A router that can't hear a leader complains to the followers, which take over. But it complained only of a leader that it had not disowned. So if the real leader was disowned and then silent, the followers kept repeating a route that was no news, and nobody was asked to take over.
 

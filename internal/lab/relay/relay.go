@@ -149,9 +149,11 @@ func (n *Network) dialler(in net.Conn) string {
 	}
 	n.mu.Unlock()
 	holds := farEnd(in)
-	for name, pid := range pids {
-		if holds(pid()) {
-			return name
+	for range 2 { // a socket moves to another descriptor once, as an event loop takes it over, and one search may miss both
+		for name, pid := range pids {
+			if holds(pid()) {
+				return name
+			}
 		}
 	}
 	return ""
