@@ -214,7 +214,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [F1220](f1220-hot-transactions-pass-the-budget.md) | a hot key's transactions took a table to ten times its budget | fixed |
 | [F1221](f1221-hot-transactions-waste-the-spare-budget.md) | overloaded, a hot key's transactions got almost none of the spare budget | fixed |
 | [F1222](f1222-an-unannounced-key-spends-its-index.md) | an unannounced busy key can still spend its global index's budget | open |
-| [F1223](f1223-announcing-gets-a-burst-refused.md) | announcing keys gets part of a passing burst of their transactions refused | open |
+| [F1223](f1223-announcing-gets-a-burst-refused.md) | announcing keys got part of a passing burst of their transactions refused | fixed |
 | [F1](f1-crowd-fills-the-links.md) | when a surge on hundreds of keys filled the links, half of the bystanders were refused for as long as it lasted | **partly open** |
 | [F2](f2-standing-for-good.md) | after a short overload, a table at a third of its budget was refused for good | **partly open** |
 | [F3](f3-keys-hot-in-ticks.md) | hot keys that came in ticks were never found, and a third of the bystanders were refused | **partly open** |

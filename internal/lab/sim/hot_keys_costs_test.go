@@ -150,11 +150,8 @@ func TestAnUnannouncedKeyThatFeedsManyIndexKeysHoldsUpNoOtherWriter(t *testing.T
 	wantServed(t, got["cold"], 0.99, 250*ms)
 }
 
-// Each burst is 1.2 s of the budget, and nobody else wants any.
+// F1223. Each burst is 1.2 s of the budget, and nobody else wants any.
 func TestAPassingBurstOfAnAnnouncedKeysTransactionsIsServed(t *testing.T) {
-	if knownbug.Fails(t, "F1223", `want all \d+ results done`) {
-		return
-	}
 	playMarket(t, 200, func(m market) {
 		const bursts, each = 5, 30
 		announceCups(m.w, m.w.control.named("pools"))
@@ -167,5 +164,20 @@ func TestAPassingBurstOfAnAnnouncedKeysTransactionsIsServed(t *testing.T) {
 			m.w.runFor(3300 * ms)
 		}
 		m.wantAllDone("results", results, bursts*each)
+	})
+}
+
+// At first a surge looks like a burst. This one asks for 1.4 times the budget, so its line would take seconds to reach anybody's deadline.
+func TestASurgeOfAnAnnouncedKeysTransactionsIsSoonToldFromABurst(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		const seconds, perSecond = 5, 180
+		announceCups(m.w, m.w.control.named("pools"))
+		results := m.over(seconds*second, perSecond*seconds, func(b *tab, r *router, i int) {
+			m.pay(b, r, holding{"pools", fmt.Sprint("cup", i)}, player("a", i), player("b", i), player("c", i), player("d", i))
+		})
+		m.w.runFor(seconds*second + requestTimeout)
+		if t.Log(results); results.quantile(0.99) > second || results.quantile(0.5) > 100*ms {
+			t.Error("want no client's connection held for long")
+		}
 	})
 }
