@@ -3,11 +3,11 @@
 #   [HEATSINK=build] [CPUS=first-last] [RIG_PACKETS=cap] [HS_SKIP=1] run.sh LABEL ROUTERS SEED [flags of bench tournament]
 label=$1 routers=$2 seed=$3; shift 3
 export RIG_LABEL=$label RIG_ROUTERS=$routers RIG_OUT=${RIG_OUT:-runs.jsonl}
-# Nodes get the first quarter of the cores, the measured clients the next core, the flood a quarter, and routers the rest.
-CPUS=${CPUS:-0-11}; first=${CPUS%-*} last=${CPUS#*-}; quarter=$(((last - first + 1) / 4))
-export RIG_NODE_CPUS=$(seq -s, $first $((first + quarter - 1))) RIG_MEASURED_CPUS=$((first + quarter))
-export RIG_FLOOD_CPUS=$(seq -s, $((first + quarter + 1)) $((first + 2 * quarter))) RIG_ROUTER_CPUS=$(seq -s, $((first + 2 * quarter + 1)) $last)
-if [ $quarter = 1 ]; then RIG_FLOOD_CPUS=$RIG_MEASURED_CPUS RIG_ROUTER_CPUS=$(seq -s, $((first + 2)) $last); fi
+# Nodes get about a quarter of the cores, the measured clients one, the flood a fifth, and routers the rest. Under five, all clients share one.
+CPUS=${CPUS:-0-9}; first=${CPUS%-*} last=${CPUS#*-}; cores=$((last - first + 1))
+measured=$((first + (cores + 2) / 4)); flood=$((measured + cores / 5))
+export RIG_NODE_CPUS=$(seq -s, $first $((measured - 1))) RIG_MEASURED_CPUS=$measured
+export RIG_FLOOD_CPUS=$(seq -s, $((measured + (cores >= 5))) $flood) RIG_ROUTER_CPUS=$(seq -s, $((flood + 1)) $last)
 data=$(mktemp -d "${DATA:-/dev/shm}/throttles.XXXXXX")
 trap 'rm -rf "$data"' EXIT
 mkdir -p logs

@@ -30,6 +30,7 @@ type process struct {
 	backlogs    feed.Room
 	hints       heat.Bulletin
 	losses      intake.Losses
+	ration      intake.InquiryRation
 	hintsTold   uint64        // the cursor of the clients that come directly
 	echoed      time.Duration // the latest stamp that a router has
 	congestion  intake.Congestion

@@ -179,11 +179,12 @@ type stream struct {
 	unheard  bool            // the machine has lost its power
 
 	// The node's end:
-	replies sender[*wire.Reply]
-	echo    intake.Echo
-	witness intake.Witness
-	ranks   heat.Allowance
-	cursor  uint64 // in its hints
+	replies  sender[*wire.Reply]
+	echo     intake.Echo
+	witness  intake.Witness
+	inquirer intake.Inquirer
+	ranks    heat.Allowance
+	cursor   uint64 // in its hints
 }
 
 func (r *router) Dial(state *routing.Stream) routing.Outbox {
@@ -292,6 +293,7 @@ func (s *stream) takeRequests(batch *wire.RequestBatch) {
 	s.echo.Hear(p.now(), batch)
 	s.ranks.Earn(p.now(), batch)
 	p.losses.Hear(p.now(), &s.witness, batch)
+	p.ration.Hear(p.now(), &s.inquirer, batch)
 	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
 	if batch.Ping && !p.tracker.Stuck() {
 		s.replies.Wake()
@@ -324,6 +326,7 @@ func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Dura
 	if !large {
 		gap = max(gap, s.echo.Stamp(p.now(), batch))
 		p.losses.Tell(batch)
+		p.ration.Tell(batch)
 		batch.Hints = s.ranks.Spend(p.hints.Since(p.now(), &s.cursor))
 	}
 	p.sent(batch.SizeVT())

@@ -177,6 +177,7 @@ func (w *world) judge(play func()) Result {
 		stats := r.core.Stats(r.now())
 		w.counts["readers shared at routers"] += int(stats.Shared)
 		w.counts["request IDs inquired about"] += int(stats.Inquired)
+		w.counts["writes refused unasked"] += int(stats.Unasked)
 		w.counts["requests held at routers"] += int(stats.Held)
 	}
 	for _, s := range w.troubles.spans {

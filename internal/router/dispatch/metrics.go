@@ -30,6 +30,7 @@ func newMetrics(registry prometheus.Registerer, d *Dispatcher) metrics {
 	counter("shared_total", "Reads that went to their leader as part of another's request.", func(s routing.Stats) uint64 { return s.Shared })
 	counter("retries_total", "Tries that ended without an answer for the client.", func(s routing.Stats) uint64 { return s.Retries })
 	counter("inquired_total", "Writes whose leader was asked about an earlier attempt before they were refused.", func(s routing.Stats) uint64 { return s.Inquired })
+	counter("unasked_total", "Hot keys' writes that got a 503 in place of a throttle, because their leader is asked about too many.", func(s routing.Stats) uint64 { return s.Unasked })
 	counter("probes_total", "Probes sent in search of a leader.", func(s routing.Stats) uint64 { return s.Probes })
 	counter("pings_total", "Pings sent to nodes that had been quiet for too long.", func(s routing.Stats) uint64 { return s.Pings })
 	counter("map_refreshes_total", "Times that a table's routes led nowhere and were fetched again.", func(s routing.Stats) uint64 { return s.Refreshes })

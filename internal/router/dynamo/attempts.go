@@ -55,6 +55,17 @@ func sdkCount(header *httpd.Header) (count uint32, given bool) {
 	return uint32(min(n+1, wire.CountMayRestart-1)), true
 }
 
+// isLastAttempt reports whether the SDK says that it will make no other. One that has run out of its quota of retries doesn't say so.
+func isLastAttempt(header *httpd.Header, count uint32) bool {
+	for field := range bytes.SplitSeq(header.Get(sdkCountHeader), []byte(";")) {
+		if number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("max=")); ok {
+			most, err := strconv.ParseUint(string(number), 10, 32)
+			return err == nil && uint64(count) >= most
+		}
+	}
+	return false
+}
+
 func attemptOf(header *httpd.Header) attempt {
 	switch count, counted := sdkCount(header); {
 	case counted && count != 1:
@@ -81,6 +92,7 @@ func (c *call) attempt() attempt {
 func placeAttempt(c *call, write *wire.Request) *wire.Request {
 	count, _ := sdkCount(&c.http.Header)
 	write.SignedMs, write.SdkTry = c.signedMs, uint32(wire.NewSDKTry(sdkID(&c.http.Header), byte(count)))
+	write.LastAttempt = isLastAttempt(&c.http.Header, count)
 	if len(c.http.Header.Get(ownIDHeader)) == 0 {
 		write.Attempt = count
 	}

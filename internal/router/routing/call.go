@@ -36,6 +36,7 @@ type call struct {
 	outcome   outcome
 	queued    queue.Request // its latest place in a window's line
 	rank      heat.Rank     // which line that is, and how it ranks there
+	asksBy    time.Duration // until when its client has paid for its question to wait; see pools
 	inTurn    bool          // see window.grantTurn
 	held      time.Duration // how long it had been looking for its leader when it last found one
 	unread    time.Duration // how long it may have waited for its router to wake

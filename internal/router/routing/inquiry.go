@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -22,16 +23,20 @@ const (
 	promptInquiries, maxDoublings = 6, 5
 	// maxInquirers keeps an inquiry a small message, and its lookups a short job.
 	maxInquirers = 256
+	// quickestCheck is the least that a client is spared if its write goes unasked.
+	quickestCheck = 3 * time.Millisecond
 )
 
 // inquiries are the calls that wait to ask one node about their IDs.
 type inquiries struct {
-	waiting []*call
-	next    time.Duration // not before
-	owed    int           // inquiries that have yet to end
+	waiting    []*call
+	began, due time.Duration // when the first of them came, and when they leave at the latest
+	next       time.Duration // not before
+	ration     ration
+	owed       int // inquiries that have yet to end
 }
 
-// unasked is for a write whose leader was too busy for the question.
+// unasked is for a write whose leader was too busy for the question, or gets too many.
 var unasked = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: hotKey.RetryAfterMs}
 
 // checkRefusal holds a refusal back until the leader has said that no earlier attempt took effect.
@@ -54,23 +59,70 @@ func (c *call) questionDoubt(reply *wire.Reply) {
 	}
 }
 
-// add has a call's ID go with the node's next inquiry.
+// add has a call's ID go with the node's next inquiry, if the ration allows one.
 func (q *inquiries) add(r *Router, n *node, c *call) {
-	switch q.waiting = append(q.waiting, c); {
-	case len(q.waiting) > 1:
-	case r.now >= q.next:
+	if len(q.waiting) == 0 {
+		if !q.ration.allows(r.now, c) {
+			r.stats.Unasked++
+			r.pools.refund(c.req.Client, quickestCheck)
+			r.answer(c, unasked)
+			return
+		}
+		q.began, q.due = r.now, math.MaxInt64
+	}
+	q.waiting = append(q.waiting, c)
+	soonest := max(q.next, r.now)
+	latest := min(q.due, r.now+q.ration.wait(r.now), c.arrived+wire.InquiryWait) // time that it has spent at its leader counts
+	c.asksBy = soonest + r.pools.spend(r.now, c.req.Client, latest-soonest)
+	switch {
+	case c.asksBy <= r.now:
 		q.send(r, n)
-	default:
-		r.at(q.next, func() { q.send(r, n) })
+	case c.asksBy < q.due:
+		q.due = c.asksBy
+		r.at(q.due, func() {
+			if len(q.waiting) > 0 && q.due <= r.now { // or else these have left
+				q.send(r, n)
+			}
+		})
 	}
 }
 
-// send makes a request for each table. It ranks as a hot key's, so it never waits long. Being
-// so little work for the node, it needs room in the window only if it is the link that is full.
+// send is for questions that have found no other batch to join. An inquiry ranks as a hot key's, so it never waits long.
+// Being so little work for the node, it needs room in the window only if it is the link that is full.
 func (q *inquiries) send(r *Router, n *node) {
+	q.ration.spend(q.began)
+	for _, inquiry := range q.take(r) {
+		switch {
+		case n.silent(r.now, true):
+			r.inquired(inquiry, unsent)
+		case n.link.Congested():
+			r.offer(n, inquiry)
+		default:
+			r.transmit(n, inquiry)
+		}
+	}
+}
+
+// ride adds the questions that wait to a batch that is leaving anyway, unless they would need room in the window.
+func (q *inquiries) ride(now time.Duration, r *Router, s *Stream, ids []uint64) []uint64 {
+	if n := s.node; len(q.waiting) == 0 || now < q.next || n.stream != s || n.silent(now, true) || n.link.Congested() {
+		return ids
+	}
+	r.now, ids = now, slices.Clip(ids)
+	for _, inquiry := range q.take(r) {
+		ids = append(ids, r.begin(s.node, inquiry).lastID)
+	}
+	return ids
+}
+
+// take makes the waiting calls into a request for each table.
+func (q *inquiries) take(r *Router) (taken []*call) {
 	waiting := q.waiting
 	q.waiting, q.next = nil, r.now+inquiryGap<<min(max(q.owed-promptInquiries, 0), maxDoublings)
 	r.stats.Inquired += uint64(len(waiting))
+	for _, c := range waiting {
+		r.pools.refund(c.req.Client, max(0, c.asksBy-r.now))
+	}
 	slices.SortStableFunc(waiting, func(a, b *call) int { return cmp.Compare(a.table.id, b.table.id) })
 	for len(waiting) > 0 {
 		first, count := waiting[0], 0
@@ -90,16 +142,10 @@ func (q *inquiries) send(r *Router, n *node) {
 			req.Leasts = nil
 		}
 		inquiry.inquirers, waiting = waiting[:count], waiting[count:]
-		q.owed++
-		switch {
-		case n.silent(r.now, true):
-			r.inquired(inquiry, unsent)
-		case n.link.Congested():
-			r.offer(n, inquiry)
-		default:
-			r.transmit(n, inquiry)
-		}
+		taken = append(taken, inquiry)
 	}
+	q.owed += len(taken)
+	return taken
 }
 
 // grounds returns why a call that inquires is to be throttled.

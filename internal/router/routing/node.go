@@ -293,6 +293,17 @@ func (r *Router) release(n *node) {
 
 // transmit begins a try.
 func (r *Router) transmit(n *node, c *call) {
+	s := r.begin(n, c)
+	for _, id := range s.outbox.Put(c.flow(), s.lastID, size(c.req)) {
+		if dropped := s.take(id); dropped != nil {
+			dropped.turnedAway = outboxFull
+			r.conclude(dropped, busy)
+		}
+	}
+}
+
+// begin makes a call the latest try of its node's stream. It has yet to be given a place in a batch.
+func (r *Router) begin(n *node, c *call) *Stream {
 	if n.stream == nil {
 		r.dial(n)
 	}
@@ -307,12 +318,7 @@ func (r *Router) transmit(n *node, c *call) {
 	c.table.flights.enter(r.now, c)
 	s.count(c, +1)
 	r.watch(n)
-	for _, id := range s.outbox.Put(c.flow(), s.lastID, size(c.req)) {
-		if dropped := s.take(id); dropped != nil {
-			dropped.turnedAway = outboxFull
-			r.conclude(dropped, busy)
-		}
-	}
+	return s
 }
 
 // take ends a try and returns its call, or nil if it has ended already.
@@ -351,6 +357,7 @@ func (r *Router) dial(n *node) {
 // Pack makes a batch of the tries that are still wanted. From here on they may have been sent.
 // It also returns how long to wait before the next batch.
 func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.RequestBatch, gap time.Duration) {
+	ids = s.node.inquiries.ride(now, r, s, ids)
 	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
 	for _, id := range ids {
 		if c := s.tries[id]; c != nil && c.outcome.write && c.gone != nil && c.gone() {
@@ -414,6 +421,7 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
 	if batch.StampNs > s.stamp {
 		s.stamp, s.losing = batch.StampNs, batch.Losing
+		n.inquiries.ration.hear(now, time.Duration(batch.InquiryGapNs))
 	}
 	returned, suspected := n.link.Silence(now) >= liveness.DeadAfter, n.silent(now, false)
 	n.link.Hear(now, time.Duration(batch.LatenessNs))
@@ -499,6 +507,9 @@ func (r *Router) ping(n *node, s *Stream) {
 	wait := liveness.PingAfter
 	if s.hot > 0 || n.window.waiting() > 0 {
 		wait = liveness.HotPingAfter
+	}
+	if q := &n.inquiries; s.hot <= q.owed && n.window.waiting() == 0 { // an inquiry takes longer than that, and a ping for each would double their packets
+		wait = min(wait+2*q.ration.wait(r.now), liveness.PingAfter)
 	}
 	if len(s.tries) > 0 && n.link.Silence(r.now) == 0 && r.now-s.quietFrom >= wait+n.link.Allowance(liveness.PacedHops)/2 {
 		r.sendPing(n, s)

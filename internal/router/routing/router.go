@@ -59,6 +59,7 @@ type Outbox interface {
 type Stats struct {
 	Retries, Probes, Refreshes, Pings uint64
 	Held, Evicted, Shared, Inquired   uint64
+	Unasked                           uint64
 	OverCapacity, OverWindow          uint64
 
 	Holds, Queued            int
@@ -79,6 +80,7 @@ type Router struct {
 	account    liveness.Account
 	capacity   capacity
 	ration     heat.Ration
+	pools      pools
 	nodes      map[string]*node
 	holds      map[holdKey]*hold
 	outOfReach map[string]complaint // the latest of each of those nodes

@@ -300,6 +300,7 @@ func (t *transaction) denyUnlessSeen(denial *wire.Reply) {
 	ask := func(p *part) *wire.Request {
 		inquiry := t.request(p, wire.Request_INQUIRY, nil)
 		inquiry.Grounds = []wire.Refusal{cmp.Or(denial.Refusal, wire.Refusal_BUSY)} // a conflict is no refusal
+		inquiry.LastAttempt, inquiry.Client = p.req.LastAttempt, p.req.Client
 		return inquiry
 	}
 	t.each(t.parts, t.deadline, ask, func(replies []*wire.Reply) {

@@ -3,10 +3,14 @@ package wire
 import (
 	"encoding/binary"
 	"iter"
+	"time"
 )
 
 // The body of an INQUIRY is a list of writes, each as its hash and its WriteName. The body of its reply has one Finding for each.
 const inquiredBytes = 8 + 16
+
+// InquiryWait is the longest that a router keeps a question for the sake of a ReplyBatch's InquiryGapNs. It keeps a longer gap by asking about fewer writes.
+const InquiryWait = 20 * time.Millisecond
 
 // A Finding is what a node knows of one write in an INQUIRY.
 type Finding = byte
@@ -21,7 +25,10 @@ const (
 
 // InquiryAbout returns what a router is given in place of a write that is about to be refused.
 func InquiryAbout(write *Request) *Request {
-	return &Request{Kind: Request_INQUIRY, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, Attempt: write.Attempt, SdkTry: write.SdkTry}
+	return &Request{
+		Kind: Request_INQUIRY, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, Attempt: write.Attempt, SdkTry: write.SdkTry,
+		LastAttempt: write.LastAttempt, Client: write.Client,
+	}
 }
 
 // AppendInquired adds a write to the body of an INQUIRY.

@@ -427,12 +427,13 @@ type ReplyBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Hints         []*HeatHint            `protobuf:"bytes,2,rep,name=hints,proto3" json:"hints,omitempty"`
-	EchoNs        int64                  `protobuf:"varint,3,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`             // the latest stamp, unless that has been echoed already
-	HeldNs        int64                  `protobuf:"varint,5,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`             // since it arrived
-	StampNs       int64                  `protobuf:"varint,7,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`          // the node's clock
-	LatenessNs    int64                  `protobuf:"varint,6,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the node's; see package liveness
-	Losing        bool                   `protobuf:"varint,280,opt,name=losing,proto3" json:"losing,omitempty"`                         // some router has just said that it is
-	GapNs         int64                  `protobuf:"varint,4,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"`                // the node is congested, and asks for this long between small batches
+	EchoNs        int64                  `protobuf:"varint,3,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                        // the latest stamp, unless that has been echoed already
+	HeldNs        int64                  `protobuf:"varint,5,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`                        // since it arrived
+	StampNs       int64                  `protobuf:"varint,7,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`                     // the node's clock
+	LatenessNs    int64                  `protobuf:"varint,6,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"`            // the node's; see package liveness
+	Losing        bool                   `protobuf:"varint,280,opt,name=losing,proto3" json:"losing,omitempty"`                                    // some router has just said that it is
+	GapNs         int64                  `protobuf:"varint,4,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"`                           // the node is congested, and asks for this long between small batches
+	InquiryGapNs  int64                  `protobuf:"varint,1420,opt,name=inquiry_gap_ns,json=inquiryGapNs,proto3" json:"inquiry_gap_ns,omitempty"` // what each router is to leave between batches that only inquire; zero unless the node gets too many. See intake.InquiryRation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *ReplyBatch) GetGapNs() int64 {
 	return 0
 }
 
+func (x *ReplyBatch) GetInquiryGapNs() int64 {
+	if x != nil {
+		return x.InquiryGapNs
+	}
+	return 0
+}
+
 // A Request is addressed by table and hash, not by partition, so that one caught
 // by a split finds its new partition on the same node.
 // Admission reads everything but the body.
@@ -573,6 +581,7 @@ type Request struct {
 	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
 	Retry              bool     `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied, so its result is to be looked for before admission
 	MayRepeat          bool     `protobuf:"varint,110,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`                           // its client may have made an earlier attempt. Only routers read this
+	LastAttempt        bool     `protobuf:"varint,1420,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`                    // its SDK will make no other. Likewise
 	Heat               float32  `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                      // what the router was last told of this key; zero if cold
 	Announced          bool     `protobuf:"varint,140,opt,name=announced,proto3" json:"announced,omitempty"`                                            // its table's Preparation names its key, and is in force. The leader decides that afresh
 	Shed               float32  `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
@@ -917,6 +926,13 @@ func (x *Request) GetRetry() bool {
 func (x *Request) GetMayRepeat() bool {
 	if x != nil {
 		return x.MayRepeat
+	}
+	return false
+}
+
+func (x *Request) GetLastAttempt() bool {
+	if x != nil {
+		return x.LastAttempt
 	}
 	return false
 }
@@ -1431,7 +1447,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x1c\n" +
 	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1f\n" +
 	"\vbatch_items\x18< \x01(\rR\n" +
-	"batchItems\"\x85\x02\n" +
+	"batchItems\"\xac\x02\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
@@ -1442,7 +1458,8 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x82\x0e\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\x12%\n" +
+	"\x0einquiry_gap_ns\x18\x8c\v \x01(\x03R\finquiryGapNs\"\xa6\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1498,7 +1515,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18n \x01(\bR\tmayRepeat\x12\x12\n" +
+	"may_repeat\x18n \x01(\bR\tmayRepeat\x12\"\n" +
+	"\flast_attempt\x18\x8c\v \x01(\bR\vlastAttempt\x12\x12\n" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x1d\n" +
 	"\tannounced\x18\x8c\x01 \x01(\bR\tannounced\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +

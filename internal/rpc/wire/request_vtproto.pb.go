@@ -95,6 +95,7 @@ func (m *ReplyBatch) CloneVT() *ReplyBatch {
 	r.LatenessNs = m.LatenessNs
 	r.Losing = m.Losing
 	r.GapNs = m.GapNs
+	r.InquiryGapNs = m.InquiryGapNs
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -160,6 +161,7 @@ func (m *Request) CloneVT() *Request {
 	r.Stale = m.Stale
 	r.Retry = m.Retry
 	r.MayRepeat = m.MayRepeat
+	r.LastAttempt = m.LastAttempt
 	r.Heat = m.Heat
 	r.Announced = m.Announced
 	r.Shed = m.Shed
@@ -496,6 +498,9 @@ func (this *ReplyBatch) EqualVT(that *ReplyBatch) bool {
 	if this.Losing != that.Losing {
 		return false
 	}
+	if this.InquiryGapNs != that.InquiryGapNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -702,6 +707,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.CheckCounts != that.CheckCounts {
+		return false
+	}
+	if this.LastAttempt != that.LastAttempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1128,6 +1136,13 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InquiryGapNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InquiryGapNs))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Losing {
 		i--
 		if m.Losing {
@@ -1221,6 +1236,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastAttempt {
+		i--
+		if m.LastAttempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.CheckCounts {
 		i--
@@ -2260,6 +2287,9 @@ func (m *ReplyBatch) SizeVT() (n int) {
 	if m.Losing {
 		n += 3
 	}
+	if m.InquiryGapNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InquiryGapNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2453,6 +2483,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 10
 	}
 	if m.CheckCounts {
+		n += 3
+	}
+	if m.LastAttempt {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3276,6 +3309,25 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Losing = bool(v != 0)
+		case 1420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InquiryGapNs", wireType)
+			}
+			m.InquiryGapNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InquiryGapNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4607,6 +4659,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CheckCounts = bool(v != 0)
+		case 1420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
