@@ -46,6 +46,8 @@ type world struct {
 	answer func(*wire.Request) *wire.Reply
 	hints  []*wire.HeatHint
 	gap    time.Duration
+	// inquiryGap is what nodes ask for.
+	inquiryGap time.Duration
 }
 
 type nodeState int
@@ -232,6 +234,9 @@ func (s *fakeStream) read() {
 func (s *fakeStream) take(batch *wire.RequestBatch) {
 	w := s.w
 	out := &wire.ReplyBatch{EchoNs: batch.StampNs, Hints: w.hints, GapNs: int64(w.gap)}
+	if w.inquiryGap != 0 {
+		out.StampNs, out.InquiryGapNs = batch.StampNs, int64(w.inquiryGap)
+	}
 	for _, req := range batch.Requests {
 		w.received = append(w.received, receipt{s.node, req.CloneVT()})
 		if reply := w.serve(s.node, req); reply != nil {

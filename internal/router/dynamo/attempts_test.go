@@ -3,6 +3,8 @@ package dynamo
 import (
 	"net/http"
 	"testing"
+
+	"heatsink/internal/rpc/wire"
 )
 
 // The first attempt is stored, and its answer lost. By the next one its key is being shed.
@@ -33,5 +35,24 @@ func TestTheIDOfTheSDKForPHPCoversItsRetries(t *testing.T) {
 	for _, retries := range []string{"0/0", "1/200"} {
 		d.call("UpdateItem", payAnn, phpIDHeader, "id", phpCountHeader, retries).is(`{'Attributes':{'gold':{'N':'1'}}}`)
 		d.with(func() { d.hot[hashOf("ann")] = true })
+	}
+}
+
+func TestAnSDKsLastAttemptIsToldByItsCount(t *testing.T) {
+	for count, last := range map[string]bool{
+		"attempt=3; max=3": true, "ttl=20270110T220000Z; attempt=10; max=10": true, "max=1; attempt=1": true,
+		"attempt=2; max=3": false, "attempt=3": false, "attempt=3; max=": false, "attempt=3; max=-1": false, "max=3": false,
+	} {
+		d := openDoor(t)
+		d.with(func() {
+			d.hot[hashOf("ann")] = true
+			d.intercept = func(r *wire.Request) *wire.Reply {
+				if r.LastAttempt != last {
+					t.Errorf("%q made %v", count, r)
+				}
+				return nil
+			}
+		})
+		d.call("UpdateItem", payAnn, sdkIDHeader, "id", sdkCountHeader, count).fails(http.StatusBadRequest, "ProvisionedThroughputExceededException", "")
 	}
 }
