@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// writeStorm has five keys written far beyond their table's budget, from 1 s to 5 s.
+// writeStorm has five keys written far beyond their table's budget, from 1 s to 5 s. At its level, every throttle needs a question.
 func writeStorm(routers int, rate float64) Scenario {
 	return Scenario{
-		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: routers, Ceiling: 20_000}, ReadBudget: 20_000, WriteBudget: 180, Partitions: 1,
+		Seed: 1, Level: 5, Cluster: Cluster{Nodes: 3, Routers: routers, Ceiling: 20_000}, ReadBudget: 20_000, WriteBudget: 180, Partitions: 1,
 		Traffic: Traffic{Duration: 5 * time.Second, Writes: 0.3, Cold: 400, SurgeAt: time.Second, Hot: rate, HotKeys: 5},
 		Amend: func(_ Traffic, requests []Request) []Request {
 			for i, r := range requests {

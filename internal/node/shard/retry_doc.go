@@ -43,7 +43,8 @@ package shard
 // Throttling a write takes these steps, whether the router sheds it or the leader refuses it:
 //
 //  1. The router decodes only the key, and asks the leader whether it has seen the ID. This is an inquiry (routing/inquiry.go).
-//     Those for one node leave together, once a millisecond, or less often if the node is slow to answer. They cost no budget.
+//     Those for one node leave together, once a millisecond, or less often if the node is slow to answer or gets too many
+//     (routing/inquiry_ration.go). They cost no budget.
 //  2. The leader looks among the writes that it has received and not yet answered, and then among its results (retry_inquiry.go).
 //     If it finds the ID, the router sends the write again, and it gets the first result.
 //  3. Otherwise the leader logs a denial: 8 bytes of the ID's hash, the attempt's count and its date, and under an application's
@@ -52,7 +53,7 @@ package shard
 //     had not been replaced.
 //  4. The router answers "throttled".
 //
-// If the leader can't be reached or can't log, the answer is a 503, which promises nothing about other attempts.
+// If the leader can't be reached, can't log, or is asked too much, the answer is a 503, which promises nothing about other attempts.
 //
 // A router also inquires when a hot key's write was lost with one leader, and the next refuses it. The denial stops the lost try
 // like any abandoned attempt, so the refusal can be passed on. Until it has that denial, the write's outcome is unknown.

@@ -39,11 +39,11 @@ func TestTheIDOfTheSDKForPHPCoversItsRetries(t *testing.T) {
 }
 
 func TestAnSDKsLastAttemptIsToldByItsCount(t *testing.T) {
+	d := openDoor(t)
 	for count, last := range map[string]bool{
 		"attempt=3; max=3": true, "ttl=20270110T220000Z; attempt=10; max=10": true, "max=1; attempt=1": true,
 		"attempt=2; max=3": false, "attempt=3": false, "attempt=3; max=": false, "attempt=3; max=-1": false, "max=3": false,
 	} {
-		d := openDoor(t)
 		d.with(func() {
 			d.hot[hashOf("ann")] = true
 			d.intercept = func(r *wire.Request) *wire.Reply {

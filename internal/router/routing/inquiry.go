@@ -15,6 +15,7 @@ import (
 //
 // An inquiry carries no item and takes no tokens. Those for one node are gathered, so that a storm costs the
 // node one request for each router in each gap, and one lookup for each write. See journal/checking-every-throttle.md.
+// Many routers have too few each for that to spare it any packets, so they also keep to its ration (inquiry_ration.go).
 const (
 	// inquiryGap is the least time between two inquiries to a node. A refusal holds its client's connection while it waits for one to leave.
 	inquiryGap = time.Millisecond
