@@ -78,6 +78,8 @@ func (c *Counter) CountReply(req *wire.Request, reply *wire.Reply) {
 	switch {
 	case reply.Status == wire.Reply_NO_TABLE:
 		return
+	case reply.Rationed:
+		outcome = wire.Refusal_HOT_KEY
 	case reply.Status != wire.Reply_DONE && outcome == wire.Refusal_NOT_REFUSED:
 		outcome = wire.Refusal_UNREACHABLE
 	}

@@ -42,7 +42,7 @@ func TestAQuestionWaitsForItsGapOrForAnotherBatch(t *testing.T) {
 }
 
 func TestTurnsGoFirstToLastAttemptsAndTheRestGetA503AtOnce(t *testing.T) {
-	const gap, asked = 200 * ms, wire.InquiryWait + roundTrip
+	gap, asked := 200*ms, wire.InquiryWait+roundTrip
 	inRationedWorld(t, gap, func(w *world) {
 		last, overBudget := shedWrite(), shedWrite()
 		last.LastAttempt, overBudget.Grounds = true, []wire.Refusal{wire.Refusal_TABLE_BUDGET}

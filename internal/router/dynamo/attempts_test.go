@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"heatsink/internal/rpc/wire"
 )
 
@@ -54,5 +56,22 @@ func TestAnSDKsLastAttemptIsToldByItsCount(t *testing.T) {
 			}
 		})
 		d.call("UpdateItem", payAnn, sdkIDHeader, "id", sdkCountHeader, count).fails(http.StatusBadRequest, "ProvisionedThroughputExceededException", "")
+	}
+}
+
+// The alert on failing requests goes by these counts.
+func TestARationedWriteIsA503ThatCountsAsItsHotKeys(t *testing.T) {
+	d := openDoor(t)
+	d.with(func() {
+		d.hot[hashOf("ann")] = true
+		d.intercept = func(*wire.Request) *wire.Reply {
+			return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, Rationed: true}
+		}
+	})
+	d.call("UpdateItem", payAnn, ownIDHeader, "id").fails(http.StatusServiceUnavailable, "ServiceUnavailable", "too many to check")
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(d.server.metrics.requests.WithLabelValues("UpdateItem", "hot-key"))
+	if counted, err := registry.Gather(); err != nil || counted[0].Metric[0].GetCounter().GetValue() != 1 {
+		t.Errorf("counted %v as a hot key's: %v", counted, err)
 	}
 }

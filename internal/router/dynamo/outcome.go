@@ -125,6 +125,7 @@ type refusal struct {
 	retryAfterMs uint32
 	table        string // a hidden one, if the cause is a global index
 	write        bool
+	rationed     bool // see wire.Reply
 	detail       string
 }
 
@@ -221,6 +222,9 @@ func (c *call) refuse(r *refusal) outcome {
 		addNumber(c.http, retryAfterField, cmp.Or(r.retryAfterMs, defaultRetryAfterMs))
 		c.beginError(kindUnavailable, r.Error())
 		c.put("}")
+		if r.rationed { // a hot key raises no alert
+			return outcome(wire.Refusal_HOT_KEY)
+		}
 		return outcome(r.reason)
 	}
 	c.http.Status = http.StatusBadRequest

@@ -37,7 +37,7 @@ type inquiries struct {
 	owed       int // inquiries that have yet to end
 }
 
-// unasked is for a write whose leader was too busy for the question, or gets too many.
+// unasked is for a write whose leader was too busy for the question.
 var unasked = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: hotKey.RetryAfterMs}
 
 // checkRefusal holds a refusal back until the leader has said that no earlier attempt took effect.
@@ -66,7 +66,7 @@ func (q *inquiries) add(r *Router, n *node, c *call) {
 		if !q.ration.allows(r.now, c) {
 			r.stats.Unasked++
 			r.pools.refund(c.req.Client, quickestCheck)
-			r.answer(c, unasked)
+			r.answer(c, rationed)
 			return
 		}
 		q.began, q.due = r.now, math.MaxInt64

@@ -9,6 +9,9 @@ import (
 // rationLasts is how long a node's word on its gap holds. It outlasts the longest gap.
 const rationLasts = 2 * time.Second
 
+// rationed is for a hot key's write that comes between its router's turns.
+var rationed = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: hotKey.RetryAfterMs, Rationed: true}
+
 // A ration keeps the gap that a node asks for between batches that only inquire (intake.InquiryRation).
 //
 // Questions wait for that long, up to wire.InquiryWait and as far as their clients' pools allow, and leave sooner if any other batch does.

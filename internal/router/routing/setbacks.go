@@ -102,7 +102,7 @@ func (c *call) setback(now time.Duration, reply *wire.Reply) Cause {
 		return c.turnedAway
 	case reply == unreachable || reply == tooSlow:
 		return noLeader
-	case reply == unasked:
+	case reply == unasked || reply == rationed:
 		return unchecked
 	case reply.Refusal == wire.Refusal_BUSY || reply.Refusal == wire.Refusal_UNREACHABLE:
 		return nodeRefused

@@ -1049,6 +1049,7 @@ type Reply struct {
 	HistoryFull   bool                   `protobuf:"varint,141,opt,name=history_full,json=historyFull,proto3" json:"history_full,omitempty"`         // with disk_full: only for its table, whose history is filling them
 	Fenced        bool                   `protobuf:"varint,810,opt,name=fenced,proto3" json:"fenced,omitempty"`                                      // likewise: its importer isn't the table's, or it was signed before the table opened
 	Disputed      bool                   `protobuf:"varint,770,opt,name=disputed,proto3" json:"disputed,omitempty"`                                  // likewise: it met an item whose replicas differed
+	Rationed      bool                   `protobuf:"varint,1420,opt,name=rationed,proto3" json:"rationed,omitempty"`                                 // likewise: its key is hot, and its router may not ask the leader about it. It is counted as a HOT_KEY
 	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
 	TagWouldHelp  bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"`    // the ceiling refused it, and its table doesn't share such reads, or combine such writes
 	Least         uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                                         // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
@@ -1220,6 +1221,13 @@ func (x *Reply) GetFenced() bool {
 func (x *Reply) GetDisputed() bool {
 	if x != nil {
 		return x.Disputed
+	}
+	return false
+}
+
+func (x *Reply) GetRationed() bool {
+	if x != nil {
+		return x.Rationed
 	}
 	return false
 }
@@ -1538,7 +1546,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
 	"\aINQUIRY\x10\x05\x12\v\n" +
-	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\xf8\x06\n" +
+	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\x95\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1559,7 +1567,8 @@ const file_request_proto_rawDesc = "" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\"\n" +
 	"\fhistory_full\x18\x8d\x01 \x01(\bR\vhistoryFull\x12\x17\n" +
 	"\x06fenced\x18\xaa\x06 \x01(\bR\x06fenced\x12\x1b\n" +
-	"\bdisputed\x18\x82\x06 \x01(\bR\bdisputed\x12\x15\n" +
+	"\bdisputed\x18\x82\x06 \x01(\bR\bdisputed\x12\x1b\n" +
+	"\brationed\x18\x8c\v \x01(\bR\brationed\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
 	"\x0etag_would_help\x18\x8e\x02 \x01(\bR\ftagWouldHelp\x12\x14\n" +
 	"\x05least\x18\x10 \x01(\rR\x05least\x12\x18\n" +

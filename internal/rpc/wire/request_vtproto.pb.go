@@ -247,6 +247,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.HistoryFull = m.HistoryFull
 	r.Fenced = m.Fenced
 	r.Disputed = m.Disputed
+	r.Rationed = m.Rationed
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
 	r.Least = m.Least
@@ -818,6 +819,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Fenced != that.Fenced {
+		return false
+	}
+	if this.Rationed != that.Rationed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1821,6 +1825,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rationed {
+		i--
+		if m.Rationed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Fenced {
 		i--
 		if m.Fenced {
@@ -2581,6 +2597,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Fenced {
+		n += 3
+	}
+	if m.Rationed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5299,6 +5318,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fenced = bool(v != 0)
+		case 1420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rationed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rationed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

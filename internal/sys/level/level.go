@@ -181,7 +181,7 @@ var introduced = map[Level][]string{
 		"Request.bar_digest",
 
 		// The ration of inquiries, which needs no gate: nothing of it is stored, and release 0.5 does without.
-		"ReplyBatch.inquiry_gap_ns", "Request.last_attempt",
+		"ReplyBatch.inquiry_gap_ns", "Request.last_attempt", "Reply.rationed",
 
 		// Routers' reports, which need no gate: nothing of them is stored, and release 0.5 does without.
 		"MemberReport.cut_off", "MemberReport.unanswered", "MemberReport.unanswered_ms",
