@@ -28,4 +28,64 @@ All have the same meter at the node, which wants at most 400 such packets a seco
 
 The rig has six nodes, and plays `bench tournament --preset retries --budget 2000 --hot-keys 30`, which refuses about 5,500 writes a second. It ran three at a time on an otherwise idle 32-core EPYC. Cells list the runs. **No run refused a bystander or gave a wrong answer.** Which node is hottest, and how hot, varies from run to run by up to half. With 128 routers on four cores, latencies mostly show the routers' own load.
 
-@TABLES@
+### First series
+
+| packets a second at the hottest leader | 8 routers | 32 | 128 | refusals that were 503s, with 8, 32 and 128 |
+|---|---|---|---|---|
+| Control | 1,683, 1,779 | 2,291, 1,831 | 2,166, 2,126 | none |
+| Before | 6,737, 5,149 | 4,855, 5,958 | 6,483, 5,846 | under 1% |
+| Riding | 3,276, 4,402 | 3,876, 4,020 | 5,625, 4,932 | under 2% |
+| Turns | 3,401, 2,562 | 3,077, 2,926 | 3,349, 3,027 | 53%, 62%, 62% |
+| First mix | 4,046, 3,697 | 3,333, 4,910 | 4,765, 4,654 | none, under 1%, 31% |
+
+A second load, `--preset write-storm --budget 3000 --hot-keys 30 --game-servers 2` with 32 routers, has 5,200 throttles a second for each pool of 50 connections:
+
+| | packets | bystanders' median, ms | their p99 | a throttle's median | 503s |
+|---|---|---|---|---|---|
+| Control | 2,363, 2,144 | 1.2, 1.1 | 5.7, 4.0 | 0.3 | none |
+| Before | 6,709, 8,889 | 2.7, 1.9 | 17, 12 | 4.5 | none |
+| Turns | 2,626, 3,129 | 1.4, 1.2 | 7.0, 3.8 | 7.3 | 76% |
+| First mix | 3,804, 3,755 | **610, 685** | 706, 717 | 19 | 7% |
+
+- **Riding alone doesn't bound anything.** With 128 routers it saved a seventh of the packets.
+- **Watching for full pools failed.** It used the sign that [seats](pools.md) use, a long run of requests that each follow the last on their connection. In the simulation that saved every pool. But these clients pick a router for each request, and so show no such sign, as nobody does behind an HTTP proxy. To a router, that storm looks just like the first load, which has no pools.
+- **Turns alone were best by every number but one.** On eight routers and a healthy node, they turned half of the throttles into 503s.
+
+## What was chosen
+
+**Waits are budgeted, and no pool is watched.** Each client address may have a quarter of a connection waiting at each router, on average. So a pool of 50 that has its connections at 50 routers loses at most 12, and only one that was three quarters full can fill up. A game server with 150 throttles a second hardly meets that limit. An address that sends thousands, whether it is a proxy or one busy pool, hardly waits at all. Each 503 also earns its client 3 ms, which a check would have taken.
+
+**Up to 24 routers never give a 503 for the ration's sake.** A hot key's refusal is documented as a throttle, and a small cluster that isn't overloaded should keep to that. Their packets are still bounded, but only by each router's own gap of 1 ms. This is a judgement, and it costs the target for eight routers whenever the clients share an address. We didn't try other numbers than 24.
+
+**Only hot keys' writes go unasked.** Other refusals were sent to the leader anyway, so their questions at most double their packets. A write that is in doubt is always asked about, since a 503 would be false.
+
+@SECOND@
+
+### Each part by itself, in the simulation
+
+One leader has 200 routers, 6,000 ordinary requests a second and a round trip of 8 ms, and refuses 7,500 writes a second from 100 pooled game servers. That is about a hot leader at full size. This is one seed, and packets are those that routers sent.
+
+| | packets a second | 503s | a refusal's median, ms |
+|---|--:|--:|--:|
+| Control | 6,061 | 0 | 0 |
+| Before | 17,299 | 0 | 24 |
+| **Chosen** | **8,917** | **4%** | **35** |
+| without riding | 9,017 | 38% | 34 |
+| with early pings | 12,712 | 0.1% | 33 |
+| Waiting and riding, with no budget and no turns | 8,910 | 0 | 35 |
+| Turns alone, with early pings | 11,163 | 61% | 0 |
+
+- **Pings were a third of the excess**, which the rig's short round trips had hidden. A router pings a node that has left a hot key's request unanswered for 10 ms, and here every inquiry takes longer. So with only inquiries under way, it now allows twice their wait more, which is at most 40 ms. If a rationed node falls silent, throttled writes are held that much longer, once.
+- **Riding saves 503s, and not packets**, since the node holds those to its ration either way.
+- **The budget is what saves pools.** With one pool that has 6,000 throttles a second through eight routers, its bystanders' median was 1.9 ms before and with the budget, and 2.6 s without it. With 4,000 through 128 routers, their p99 rose from 3.7 ms to 7.1.
+- With a third of the other packets as the ration, and not a half, 33% were 503s, to save a ninth of the packets.
+
+## What it costs
+
+- A throttle that needs a question can take 20 ms longer, and in large clusters may be a 503.
+- Those 503s would have set off the alert on failing requests. So they count as `hot-key` in the metrics, and `heatsink_router_unasked_total` has their number.
+- An SDK that has run out of retry tokens makes no other attempt, and doesn't say so. Its application can see such a 503.
+- Nothing is stored, so no level is needed. A router of 0.5 ignores the gap, and a node of 0.5 sets none.
+
+Another node could gather many routers' questions, and pass them on in the packets that it already sends to the leader. That would escape N/T, at the price of a hop and of a second way to reach a leader. It was only reasoned.
+
