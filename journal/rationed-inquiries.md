@@ -59,7 +59,31 @@ A second load, `--preset write-storm --budget 3000 --hot-keys 30 --game-servers 
 
 **Only hot keys' writes go unasked.** Other refusals were sent to the leader anyway, so their questions at most double their packets. A write that is in doubt is always asked about, since a 503 would be false.
 
-@SECOND@
+### Second series
+
+*Bans* let routers throttle most writes with no question at all. They were built at the same time, and this was an early build of them. Ratios are of the medians. The first series' *Before* makes 3.4, 2.9 and 2.7 of this control.
+
+| packets a second | 8 routers | 32 | 128 | over the control |
+|---|---|---|---|---|
+| Control | 1,769, 1,816, 1,609 | 2,321, 1,587, 1,897 | 2,254, 2,245, 2,449 | |
+| The ration alone | 4,184, 4,051, 4,822 | 4,238, 3,753, 2,810 | 4,095, 2,584, 3,697 | **2.4, 2.0, 1.6** |
+| Bans alone | 2,290, 2,862, 2,527 | 2,867, 3,173, 2,782 | 4,053, 3,278, 2,957 | 1.4, 1.5, 1.5 |
+| Both | 2,298, 2,486, 2,875 | 2,867, 2,431, 2,809 | 3,780, 2,562, 3,411 | 1.4, 1.5, 1.5 |
+
+With the ration alone, under 0.1%, 46% and 57% of the refusals were 503s. With both, at most 0.2% were, as with bans alone. Bans leave fewer questions than the ration allows, so it adds nothing there.
+
+**It is needed for what bans can't cover**, such as an SDK's retries. This is the same load with `--sdk-ids`, on 32 routers:
+
+| | packets | over the control | 503s | bystanders' p99 in the calm, ms | in the surge |
+|---|---|--:|--:|---|---|
+| Before | 5,034, 4,590, 5,470 | 2.7 | none | 2.8, 2.2, 2.3 | 7.5, 19, 6.8 |
+| Bans alone | 5,055, 6,318, 6,664 | 3.3 | none | 2.7, 2.4, 2.1 | 6.6, 7.9, 7.7 |
+| The ration alone | 2,587, 3,430, 2,728 | 1.4 | 47% | 3.1, 2.5, 2.2 | 15, 5.1, 3.8 |
+| Both | 3,036, 2,876, 3,114 | 1.6 | 41% | 3.0, 2.1, 2.5 | 6.1, 3.9, 4.5 |
+
+The storm that starved the first mix's pools now leaves their bystanders a median of 1.7, 1.4 and 1.4 ms, with 63% 503s. With bans too, it is 1.1 to 1.4 ms, and there are no 503s.
+
+**Where the ration alone misses 1.6.** With eight routers and one address, 1,000 to 1,600 packets still only inquire, since nothing may wait or be refused. With 40 game servers' addresses, the simulation's eight routers sent 1,138 packets in all, against 3,205 before and the control's 485. With 32 routers, those packets are down to 400 to 550. The rest are the followers' answers to entries of denials, about 650, and 140 to 350 retries that are forwarded in their denial's second, only to be refused. Entries of 64 denials in place of 8, with no early pings, saved the first mix 200 of the former, and made a throttle 3 to 7 ms slower. That was left out.
 
 ### Each part by itself, in the simulation
 
