@@ -83,7 +83,7 @@ With the ration alone, under 0.1%, 46% and 57% of the refusals were 503s. With b
 
 The storm that starved the first mix's pools now leaves their bystanders a median of 1.7, 1.4 and 1.4 ms, with 63% 503s. With bans too, it is 1.1 to 1.4 ms, and there are no 503s.
 
-**Where the ration alone misses 1.6.** With eight routers and one address, 1,000 to 1,600 packets still only inquire, since nothing may wait or be refused. With 40 game servers' addresses, the simulation's eight routers sent 1,138 packets in all, against 3,205 before and the control's 485. With 32 routers, those packets are down to 400 to 550. The rest are the followers' answers to entries of denials, about 650, and 140 to 350 retries that are forwarded in their denial's second, only to be refused. Entries of 64 denials in place of 8, with no early pings, saved the first mix 200 of the former, and made a throttle 3 to 7 ms slower. That was left out.
+**Where the ration alone misses 1.6.** With eight routers and one address, 1,000 to 1,600 packets still only inquire, since nothing may wait or be refused. With 40 game servers' addresses, the simulation's eight routers sent 1,138 packets in all, against 3,205 before and the control's 485. With 32 routers, those packets are down to 400 to 550. The rest are the followers' answers to entries of denials, about 650, and 140 to 350 retries that are forwarded in their denial's second, only to be refused. Entries of 64 denials in place of 8, with no early pings, saved the first mix 200 of the former, and made a throttle about 3 ms slower. That was left out.
 
 ### Each part by itself, in the simulation
 
