@@ -111,8 +111,10 @@ func (q *inquiries) ride(now time.Duration, r *Router, s *Stream, ids []uint64) 
 	}
 	r.now, ids = now, slices.Clip(ids)
 	for _, inquiry := range q.take(r) {
-		ids = append(ids, r.begin(s.node, inquiry).lastID)
+		s.begin(now, inquiry)
+		ids = append(ids, s.lastID)
 	}
+	r.watch(s.node)
 	return ids
 }
 

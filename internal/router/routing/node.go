@@ -293,7 +293,12 @@ func (r *Router) release(n *node) {
 
 // transmit begins a try.
 func (r *Router) transmit(n *node, c *call) {
-	s := r.begin(n, c)
+	if n.stream == nil {
+		r.dial(n)
+	}
+	s := n.stream
+	s.begin(r.now, c)
+	r.watch(n)
 	for _, id := range s.outbox.Put(c.flow(), s.lastID, size(c.req)) {
 		if dropped := s.take(id); dropped != nil {
 			dropped.turnedAway = outboxFull
@@ -302,23 +307,17 @@ func (r *Router) transmit(n *node, c *call) {
 	}
 }
 
-// begin makes a call the latest try of its node's stream. It has yet to be given a place in a batch.
-func (r *Router) begin(n *node, c *call) *Stream {
-	if n.stream == nil {
-		r.dial(n)
-	}
-	s := n.stream
+// begin makes a call the latest try of the stream. It has yet to be given a place in a batch.
+func (s *Stream) begin(now time.Duration, c *call) {
 	if len(s.tries) == 0 {
-		s.quietFrom = r.now
+		s.quietFrom = now
 	}
 	s.lastID++
 	c.req.Id, c.req.Generation = s.lastID, c.to.route.Desc.Generation
-	c.at, c.sent, c.parked, c.overdue = r.now, false, c.req.ExpectsLock, false
+	c.at, c.sent, c.parked, c.overdue = now, false, c.req.ExpectsLock, false
 	s.tries[s.lastID] = c
-	c.table.flights.enter(r.now, c)
+	c.table.flights.enter(now, c)
 	s.count(c, +1)
-	r.watch(n)
-	return s
 }
 
 // take ends a try and returns its call, or nil if it has ended already.
