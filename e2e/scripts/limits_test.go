@@ -13,7 +13,5 @@ func TestNodesWithManyReplicasElectLeadersAfterARestart(t *testing.T) {
 }
 
 func TestARestoreThatDoesNotFitLeavesRoomForOtherTablesWrites(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H1101", shown) {
-		play(t, "limits/restore_fills_the_disks.py")
-	}
+	replay(t, "limits/restore_fills_the_disks.py")
 }

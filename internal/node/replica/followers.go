@@ -56,7 +56,7 @@ type follower struct {
 	nextOffer  time.Duration // of leadership: not before, since it left the last one untaken
 	rebuild    rebuild
 	fullness   wire.Fullness
-	crowded    bool          // by the table's history
+	crowded    bool          // by the table's history, or its restore
 	lastSeen   time.Duration // alive, and with room on its disk
 	backlog    backlog
 }

@@ -13,6 +13,7 @@ var (
 	errNotLeading = errors.New("it doesn't lead that partition")
 	errLocked     = errors.New("a transaction is unfinished in that partition")
 	errNoRoom     = errors.New("the partition's disks are full")
+	errLastTenth  = errors.New("the partition's disks are 90% full, and the rest is kept for other tables' writes: free some room, add nodes, or delete this table")
 )
 
 // SnapshotItems freezes the table's items from the first hash on, as far as one partition reaches.
@@ -59,6 +60,11 @@ func (s *Shard) LoadItems(now time.Duration, table uint64, load *wire.LoadComman
 	g := s.tables.holder(table, load.First)
 	if g.leads() && !g.replica.AsLeader().HasRoom(wire.Fullness_FULL) {
 		done(errNoRoom)
+		return
+	}
+	if g.leads() && g.replica.AsLeader().Serving() && g.replica.AsLeader().Disks().Crowded() {
+		askAboutDisks(g)
+		done(errLastTenth)
 		return
 	}
 	logCommand(g, &wire.Command{Kind: &wire.Command_Load{Load: load}}, func(err error) {

@@ -118,3 +118,34 @@ func TestADeleteFromFullDisksEndsTheKeepingOfOldRows(t *testing.T) {
 		t.Errorf("%d keys still take room", n)
 	}
 }
+
+func TestARestoreLeavesTheLastTenthOfMostDisksAndGoesOnOnceThereIsRoom(t *testing.T) {
+	for _, crowded := range [][]string{{"a", "b"}, {"b", "c"}} {
+		st := newStage(t, "a", "b", "c")
+		st.setRestoring(true)
+		leave := func(name string, percent int64) {
+			st.actors[name].shard.cfg.Space = func() *store.Space { return &store.Space{Stored: (100 - percent) << 20, Room: percent << 20} }
+		}
+		loadTwice := func() error { // the first tells the leader of its followers' disks
+			_ = st.load(1, 5)
+			st.run(time.Second)
+			return st.load(1, 5)
+		}
+		leave(crowded[0], 9)
+		if leave(crowded[1], 11); loadTwice() != nil {
+			t.Errorf("%s alone stops a load", crowded[0])
+		}
+		leave(crowded[1], 9)
+		if err := loadTwice(); err != errLastTenth {
+			t.Errorf("with a tenth left on %v, a load gets %v", crowded, err)
+		}
+		leave(crowded[1], 11)
+		if err := loadTwice(); err != nil {
+			t.Errorf("with room again on %s, a load gets %v", crowded[1], err)
+		}
+		leave(crowded[1], 9)
+		st.setRestoring(false)
+		st.run(time.Second)
+		st.do(st.increment(1))
+	}
+}

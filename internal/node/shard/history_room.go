@@ -47,12 +47,17 @@ func refusesForHistory(s *server, g *group, c *call) bool {
 	if write.UnmarshalVT(c.req.Body) == nil && (write.Kind == wire.Write_DELETE || write.Kind == wire.Write_CHECK) {
 		return false
 	}
-	if room := &g.lead.room; s.now >= room.nextLook { // followers tell of their disks only in answers
-		room.nextLook = s.now + fullRetryMs*time.Millisecond/2
-		r.ReadRound()
-		s.runQueue.add(g)
-	}
+	askAboutDisks(g)
 	s.stats.Refused[wire.Refusal_BUSY]++
 	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: fullRetryMs, DiskFull: true, HistoryFull: true}, 0)
 	return true
+}
+
+// askAboutDisks follows a refusal by a leader that is serving, since followers tell of their disks only in answers.
+func askAboutDisks(g *group) {
+	if room := &g.lead.room; g.s.now >= room.nextLook {
+		room.nextLook = g.s.now + fullRetryMs*time.Millisecond/2
+		g.replica.AsLeader().ReadRound()
+		g.s.runQueue.add(g)
+	}
 }

@@ -12,6 +12,10 @@ type Space struct {
 // Size returns what the store could take. Other programs' files make that less.
 func (s Space) Size() int64 { return s.Stored + max(0, s.Room) }
 
+// TakesLoads reports whether a restore or an import may add to the store. The last tenth is left to the tables that serve.
+// That is also where control begins to move replicas off a disk, so a load that waits gets room if any node has it.
+func (s Space) TakesLoads() bool { return s.Room >= s.Size()/10 }
+
 // RoomWithoutLogs returns what Room would be if no replica kept any of its log.
 func (s Space) RoomWithoutLogs() int64 { return s.Room + s.Logs }
 

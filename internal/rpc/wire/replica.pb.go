@@ -93,7 +93,7 @@ type RaftMessage struct {
 	Truncated     uint64                 `protobuf:"varint,12,opt,name=truncated,proto3" json:"truncated,omitempty"`                           // a leader has cut its log up to here, or every member has logged that far; its followers cut theirs no further
 	LeaseLeft     int64                  `protobuf:"varint,13,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`          // in a vote: how far ahead, in nanoseconds, the voter's last leader may have minted or yet mint
 	OnlyBadLink   bool                   `protobuf:"varint,14,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`  // in a request to hand over: the router that complains is answered, but over a bad link
-	Crowded       bool                   `protobuf:"varint,140,opt,name=crowded,proto3" json:"crowded,omitempty"`                              // in an answer: the table's history is filling the follower's disk
+	Crowded       bool                   `protobuf:"varint,140,opt,name=crowded,proto3" json:"crowded,omitempty"`                              // in an answer: the table's history or its restore is filling the follower's disk
 	LeaderSynced  uint64                 `protobuf:"varint,61,opt,name=leader_synced,json=leaderSynced,proto3" json:"leader_synced,omitempty"` // in an append: the leader's disk has its log up to here, and the two of them are a majority. Zero says nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
