@@ -245,10 +245,17 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 }
 
 func (s *snapshots) makeStage(header *wire.SnapshotHeader, spans []store.Span) (store.Staged, error) {
-	if header.Needed && s.node.currentConditions().DiskFull() {
-		return s.node.disk.StageInReserve(spans, partition.StoredBytes(header.State))
+	bytes := partition.StoredBytes(header.State)
+	switch {
+	case header.Needed && s.node.currentConditions().DiskFull():
+		return s.node.disk.StageInReserve(spans, bytes)
+	case header.Needed || header.Urgent: // writes wait for it, so it doesn't wait for others
+		return s.node.disk.Stage(spans), nil
 	}
-	return s.node.disk.Stage(spans), nil
+	if data, fits := s.node.disk.Arrivals.Stage(spans, bytes); fits {
+		return data, nil
+	}
+	return nil, shard.ErrReceiverBusy
 }
 
 // install goes on to the end even if the sender hangs up, since an ingestion keeps its range reserved.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 )
 
@@ -34,12 +33,30 @@ func stageTogether(t *testing.T, snapshots uint64) (whole int) {
 }
 
 func TestOfSnapshotsThatDoNotFitTogetherOneArrives(t *testing.T) {
-	if knownbug.Fails(t, "H1018", `of 8 snapshots, none`) {
-		return
-	}
 	for _, snapshots := range []uint64{1, 8} {
 		if stageTogether(t, snapshots) == 0 {
 			t.Errorf("of %d snapshots, none is whole", snapshots)
 		}
 	}
+}
+
+func TestASnapshotBeginsOnlyIfItFitsBesideThoseUnderWay(t *testing.T) {
+	e, _ := openSmall(t, 64, 8)
+	e.Fullness()
+	room := e.Free() - e.room.reserve
+	begin := func(table uint64, bytes int64, want bool) store.Staged {
+		t.Helper()
+		s, fits := e.Arrivals.Stage([]store.Span{itemsOf(table)}, bytes)
+		if fits != want {
+			t.Fatalf("snapshot %d takes %d bytes of %d, and it may begin: %v", table, bytes, room, fits)
+		}
+		return s
+	}
+	begin(1, 2*room, true).Discard() // alone, since it may compress
+	first := begin(2, room*2/5, true)
+	defer begin(3, room*2/5, true).Discard()
+	begin(4, room*2/5, false)
+	begin(5, 1000, true).Install(newState)
+	first.Discard()
+	begin(6, room*2/5, true).Discard()
 }
