@@ -602,9 +602,9 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | | what happened | state |
 |---|---|---|
 | [F1010](f1010-one-consumer-fills-the-network.md) | one consumer of a wide shard moves 17 times what it reads, and slows another table's writes tenfold | open |
-| [H1018](h1018-snapshots-fill-the-disk-together.md) | a returning node never catches up, because its snapshots fill its disk together | open |
+| [H1018](h1018-snapshots-fill-the-disk-together.md) | a returning node never catches up, because its snapshots fill its disk together | fixed |
 | [H1019](h1019-moves-ignore-writes-results.md) | a move ignores the stored results of writes, and fills its target's disk again and again | open |
-| [H1020](h1020-a-refill-onto-a-full-disk-is-never-moved.md) | a refill onto a disk without room is never moved elsewhere, even by `drain` | open |
+| [H1020](h1020-a-refill-onto-a-full-disk-is-never-moved.md) | a refill onto a disk without room is never moved elsewhere, even by `drain` | fixed |
 | [H1021](h1021-one-partition-holds-a-whole-stream.md) | a stream's records never split a partition, so writes stop while most disks are empty | open |
 | [H1022](h1022-lowering-the-retention-frees-nothing.md) | lowering a stream's retention can free nothing for 68 minutes | open |
 | [H1023](h1023-many-replicas-never-settle.md) | nodes with tens of thousands of replicas never elect leaders again, even with no load | open |

@@ -233,10 +233,11 @@ func (pl *plan) evacuate() {
 		}
 		traffic := e.trafficOf(e.lacks(e.from))
 		free := func(n *node) bool { return !awaited[n] && n.carries(traffic, urgentTraffic) }
-		if !pl.mayLeave(e.partition, e.from) || e.refill != nil && kept[e.from] {
+		mayStay := e.refill != nil && !e.from.wantsNoRefill() // and so it leaves only for a node that is as good
+		if !pl.mayLeave(e.partition, e.from) || mayStay && kept[e.from] {
 			continue
 		} else if diskSpace(e.Bytes) > pl.repairs.mostRoom && !e.unwritable() { // or every plan would search for every replica in vain
-			pl.repairs.outOfRoom = pl.repairs.outOfRoom || e.refill == nil
+			pl.repairs.outOfRoom = pl.repairs.outOfRoom || !mayStay
 			continue
 		} else if !free(e.leader) {
 			awaited[e.leader] = true
@@ -255,14 +256,14 @@ func (pl *plan) evacuate() {
 			return urgentTraffic + 1
 		})
 		switch others := e.without(e.from); {
-		case e.refill != nil && (to.condition != Up || !to.fits(e.partition) || to.refillTraffic > 0 || to.sharesZone(others) > e.from.sharesZone(others)):
+		case mayStay && (to.condition != Up || !to.fits(e.partition) || to.refillTraffic > 0 || to.sharesZone(others) > e.from.sharesZone(others)):
 			kept[e.from] = true
 		case to.condition != Up || noBetter(to) || to.cutFrom(e.leader) > 0:
 		case !to.fits(e.partition):
 			pl.repairs.outOfRoom = true
 		case !free(to):
 			awaited[to] = true
-		case e.refill != nil:
+		case mayStay:
 			pl.take(Move, e.partition, e.from, to, "its node has a new disk, and too much to refill")
 		case e.from.condition >= Dead:
 			pl.take(Move, e.partition, e.from, to, "its node is dead")

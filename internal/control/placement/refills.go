@@ -33,9 +33,12 @@ func (pl *plan) mayLeave(p *partition, n *node) bool {
 	if p.refill != n {
 		return p.steerable() && n.mustEmpty()
 	}
-	return pl.refills.spread && n.backlogged() && pl.now >= max(p.refillSince+min(pl.leastGrace, refillPatience), p.stayUntil) && p.led()
+	return pl.refills.spread && (n.backlogged() || n.wantsNoRefill()) && pl.now >= max(p.refillSince+min(pl.leastGrace, refillPatience), p.stayUntil) && p.led()
 }
 
+// wantsNoRefill reports whether the node's refills will never end, or are not worth ending. Their leaders would go on trying.
+func (n *node) wantsNoRefill() bool { return n.condition == Draining || n.condition == Full }
+
 func (n *node) mustEmpty() bool {
-	return n.condition >= Dead || n.condition == Draining || n.condition == Full
+	return n.condition >= Dead || n.wantsNoRefill()
 }

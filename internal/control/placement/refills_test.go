@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // wipe has every partition of a node begin to refill it. None of that ever ends.
@@ -125,9 +123,6 @@ func TestAMoveThatFallsBackToARefillIsOver(t *testing.T) {
 }
 
 func TestARefillLeavesANodeThatIsFullOrDraining(t *testing.T) {
-	if knownbug.Fails(t, "H1020", `with refills true, .* keeps \d+ replicas`) {
-		return
-	}
 	for _, condition := range []Condition{Full, Draining} {
 		for _, wiped := range []bool{false, true} {
 			w := newWorld(t, 6, 3)
