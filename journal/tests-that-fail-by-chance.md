@@ -113,3 +113,5 @@ A drain emptied one at 28 replicas a second. On a busy machine nodes look late, 
 In three runs that wait took 5, 20 and 41 s of its 90, and control's log showed it held by the zones in both long ones. The rig now begins no drain during the wait. Its check and limit are unchanged.
 
 **CI's own limits.** The store's tests under the race detector had taken 869 s, and a job counted as hung at 1,200. It now gets 1,800. New jobs that kept their guessed cores nearly half busy or more now have as many as the usual rule gives.
+
+The 21 or so tests on real processes that this release added or changed ran five or six times, and two or three times under the race detector. One failed once, when we had put four clusters on its two cores. Only four of their checks compare with a limit, and none was within five deviations of it.

@@ -193,10 +193,10 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	if stalled == nil {
 		stalled = r.AwaitHealth(ctx)
 	}
+	played := len(r.History().Attempts) // first, since unpacking the record is no part of the cluster's time
 	reading, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	stalled = errors.Join(stalled, r.ReadBack(reading))
-	played := len(r.History().Attempts)
 	writing, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	stalled = errors.Join(stalled, r.WriteAgain(writing))
