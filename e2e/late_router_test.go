@@ -9,14 +9,10 @@ import (
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/lab/knownbug"
 )
 
 // A router that is behind reads a request late, as one that is paused does. Its nodes are then late too.
 func TestARequestThatARouterReadsLateIsAnsweredInTime(t *testing.T) {
-	if knownbug.Fails(t, "F14", "the answer took") {
-		return
-	}
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	put := fmt.Sprintf(`{"TableName":%q,"Item":{"pk":{"S":"item"}}}`, Table)
 	Check(t, Send(rig.Operator, 0, "PutItem", "first", put).Err())

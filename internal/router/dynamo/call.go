@@ -25,12 +25,13 @@ import (
 // It goes in steps, each of which returns the call's error, or nil once it has written
 // the response to out, or errMustWait, errReady, errSent or a tableGone.
 type call struct {
-	server *Server
-	http   *httpd.Exchange
-	route  *route // nil for a page
-	start  time.Time
-	body   []byte
-	out    []byte // the response's body
+	server  *Server
+	http    *httpd.Exchange
+	route   *route // nil for a page
+	start   time.Time
+	timeout time.Duration // from then
+	body    []byte
+	out     []byte // the response's body
 
 	mayWait bool         // it has a goroutine to itself
 	lanes   []*lane.Lane // that it holds
@@ -106,6 +107,7 @@ func (s *Server) newCall(x *httpd.Exchange) *call {
 	}
 	c.server, c.http, c.start, c.body, c.out = s, x, x.Arrived, x.Body, x.Out
 	c.space = space{room: s.room, http: x, table: &c.table}
+	c.timeout = timeoutOf(x)
 	return c
 }
 
@@ -239,5 +241,3 @@ func concludeWith(c *call, reply *wire.Reply, write bool) {
 func (c *call) prepareResponse(flow queue.Flow, bytes int) error {
 	return c.enterLaneWithin(itemTimeout, flow, bytes)
 }
-
-func (c *call) deadline() time.Time { return c.start.Add(itemTimeout) }

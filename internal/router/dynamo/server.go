@@ -35,10 +35,6 @@ import (
 	"heatsink/internal/sys/reload"
 )
 
-// itemTimeout leaves a starved router a second of slack under the five within which every
-// request for items is answered.
-const itemTimeout = 4 * time.Second
-
 // maxBody is DynamoDB's limit on a request.
 const maxBody = 16 << 20
 
