@@ -125,7 +125,8 @@ func (n *node) report(control wire.ControlClient, full bool, directories map[uin
 	c := n.currentConditions()
 	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull()}
 	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
-	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
+	report.AmbientPaceNs = int64(liveness.Pace(n.mesh.ambient.Tolerated()))
+	report.QueueingNs, report.Version = int64(max(n.congestion.Queueing(n.now()), n.witnesses.Backlog(n.now()))), version.String()
 	report.Levels, report.RememberedDirectories = n.level.Report(), directories
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
 	report.NodesDigest, report.Membership = n.allNodes.latest.Load().GetDigest(), n.allNodes.latest.Load().GetMembership()

@@ -271,6 +271,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	n.diskSize, n.diskUsed = report.DiskSize, report.DiskUsed
 	ns.placement.SetDisk(address, n.diskSize, n.diskUsed)
 	ns.placement.SetCongestion(address, time.Duration(report.QueueingNs), time.Duration(report.PaceNs), report.Slow)
+	ns.placement.SetAmbientPace(address, time.Duration(report.AmbientPaceNs))
 	return n
 }
 

@@ -474,3 +474,23 @@ func TestANodeThatLeadsNextToNothingRelievesOthersThoughItSharesTheirLateness(t 
 		t.Errorf("it leads %d", led)
 	}
 }
+
+func TestOnCrowdedHostsALateNodeIsRelievedByThoseThatAreNoLaterThanUsual(t *testing.T) {
+	w := newWorld(t, 6, 3)
+	for _, id := range w.addTable(6 * 24) {
+		w.edit(id, func(p *Partition) { p.Load = 10 }) // too little for balance to act on
+	}
+	w.settle()
+	before := load(w.Usage(name(0)))
+	for range 5 {
+		w.SetCongestion(name(0), 0, 80*time.Millisecond, false)
+		for i := 1; i < 6; i++ {
+			w.SetCongestion(name(i), 0, 15*time.Millisecond, false)
+			w.SetAmbientPace(name(i), 30*time.Millisecond)
+		}
+		w.second()
+	}
+	if after := load(w.Usage(name(0))); after >= before {
+		t.Errorf("its load went from %v to %v", before, after)
+	}
+}

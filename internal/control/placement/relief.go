@@ -31,7 +31,7 @@ type congestion struct {
 	heard, confirmed uint64 // by Cluster.reports: its latest, and the one that made congestedReports
 	handled          bool   // the last of them
 	sparedUntil      time.Duration
-	pace             time.Duration
+	pace, ambient    time.Duration
 	slow             bool
 }
 
@@ -49,6 +49,11 @@ func (c *Cluster) SetCongestion(address string, queueing, pace time.Duration, sl
 	if g.reports == congestedReports {
 		g.confirmed = g.heard
 	}
+}
+
+// SetAmbientPace takes the part of a node's pace that is no sign of a load. On crowded hosts every node has some.
+func (c *Cluster) SetAmbientPace(address string, pace time.Duration) {
+	c.node(address).congestion.ambient = pace
 }
 
 // SetOutOfReach takes a router's word that it can't use the node.
@@ -75,7 +80,7 @@ func (n *node) harderToReach(from *node, now time.Duration) bool {
 
 func (g *congestion) delay() time.Duration { return max(g.queueing, g.pace) }
 
-func (g *congestion) late() bool { return g.pace > congestedDelay }
+func (g *congestion) late() bool { return g.pace > g.ambient+congestedDelay }
 
 // keepsUp is true of a node that is only a little late, as busy ones often are.
 func (g *congestion) keepsUp() bool {
@@ -91,7 +96,7 @@ func (n *node) sharesLatenessOf(from *node) bool {
 
 // relief is how much sooner requests would be served here, if the node has said that it has room since the other was known to be congested.
 // Each reports once a second, so as an overload of all begins, the first to tell of it seems to be alone.
-// And one that is late at all by itself has no room: among such nodes, leaders would go round and round.
+// And one that is any later than is usual for it has no room: among such nodes, leaders would go round and round.
 func (n *node) relief(from *node) time.Duration {
 	g := &n.congestion
 	switch {

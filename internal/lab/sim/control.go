@@ -291,7 +291,8 @@ func (p *process) report(full bool) {
 	if full {
 		report.Nodes, report.Deposits, report.FirstBoot = p.machine.allNodes, p.machine.disk.deposits, p.incarnation.First
 	}
-	report.QueueingNs = int64(p.congestion.Queueing(p.now()))
+	report.AmbientPaceNs = int64(liveness.Pace(p.ambient.Tolerated()))
+	report.QueueingNs = int64(max(p.congestion.Queueing(p.now()), p.witnesses.Backlog(p.now())))
 	left := len(p.workers)
 	for _, k := range p.workers {
 		k.post(func() {

@@ -29,7 +29,7 @@ type process struct {
 	workers     []*worker
 	backlogs    feed.Room
 	hints       heat.Bulletin
-	losses      intake.Losses
+	witnesses   intake.Witnesses
 	ration      intake.InquiryRation
 	hintsTold   uint64        // the cursor of the clients that come directly
 	echoed      time.Duration // the latest stamp that a router has
@@ -143,9 +143,11 @@ func (p *process) tick() {
 	}
 	p.tracker.Worked(p.now(), p.effort)
 	p.tracker.ShardsWaited(p.now(), wait)
+	p.witnesses.Review(p.now())
+	p.tracker.RoutersSay(p.witnesses.Backlog(p.now()) > 0)
 	p.tracker.RouterEchoed(p.echoed)
 	p.after(p.until(p.tracker.Tick(p.now())), p.tick)
-	p.ambient.Observe(p.now(), p.tracker.Lateness(), &p.losses)
+	p.ambient.Observe(p.now(), p.tracker.Lateness(), &p.witnesses)
 	if late := p.tracker.Lateness(); late != wasLate {
 		p.w.log("%s is late by %v", p.self.Address, late)
 	}

@@ -280,6 +280,7 @@ func (s *stream) packRequests(ids []uint64, large bool) (write, time.Duration) {
 	for _, id := range ids {
 		delete(s.ordinary, id)
 	}
+	batch.TellLosses(s.conn.takeLosses())
 	batch = batch.CloneVT() // as a socket would
 	if large {
 		batch.SentNs, batch.StampNs = batch.StampNs, 0
@@ -292,7 +293,7 @@ func (s *stream) takeRequests(batch *wire.RequestBatch) {
 	p := s.process
 	s.echo.Hear(p.now(), batch)
 	s.ranks.Earn(p.now(), batch)
-	p.losses.Hear(p.now(), &s.witness, batch)
+	p.witnesses.Hear(p.now(), &s.witness, batch)
 	p.ration.Hear(p.now(), &s.inquirer, batch)
 	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
 	if batch.Ping && !p.tracker.Stuck() {
@@ -325,7 +326,8 @@ func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Dura
 	gap := p.gap()
 	if !large {
 		gap = max(gap, s.echo.Stamp(p.now(), batch))
-		p.losses.Tell(batch)
+		p.witnesses.Lost(s.back.takeLosses())
+		p.witnesses.Tell(batch)
 		p.ration.Tell(batch)
 		batch.Hints = s.ranks.Spend(p.hints.Since(p.now(), &s.cursor))
 	}

@@ -43,13 +43,13 @@ func (a *Ambient) Count(reply *wire.Reply, flow queue.Flow) {
 }
 
 // Observe takes the node's lateness, several times in a span and from one goroutine.
-func (a *Ambient) Observe(now, lateness time.Duration, losses *Losses) {
+func (a *Ambient) Observe(now, lateness time.Duration, routers *Witnesses) {
 	if span := now - a.began; span >= ambientSpan {
 		hot, cold := a.hot.Swap(0), a.cold.Swap(0)
 		servesHot := coldForEachHot*hot > cold && float64(hot) > heat.Flood*span.Seconds()
 		goal, within := min(lateness, mostTolerated/ambientRoom), learnTime
 		switch {
-		case lateness > mostTolerated || losses.shared(now): // an overload, whose place a surge must not inherit
+		case lateness > mostTolerated || routers.losses.carried(now): // an overload, whose place a surge must not inherit
 			goal = 0
 		case servesHot && ambientRoom*lateness > a.mean: // far less than the mean is news, whoever is served
 			goal, within = 0, forgetTime

@@ -11,8 +11,8 @@ import (
 // A lateNode serves 1,000 cold requests a second.
 type lateNode struct {
 	Ambient
-	now    time.Duration
-	losses Losses
+	now       time.Duration
+	witnesses Witnesses
 }
 
 func (n *lateNode) run(d, lateness time.Duration, hotEachSecond int) {
@@ -23,7 +23,7 @@ func (n *lateNode) run(d, lateness time.Duration, hotEachSecond int) {
 			n.Count(&wire.Reply{Status: wire.Reply_REFUSED}, queue.Flow{Hot: true})
 		}
 		n.now += step
-		n.Observe(n.now, lateness, &n.losses)
+		n.Observe(n.now, lateness, &n.witnesses)
 	}
 }
 
@@ -40,11 +40,11 @@ func TestOnlyLatenessThatOwesNothingToHotKeysIsTolerated(t *testing.T) {
 		"not confirmed for long":  {func(n *lateNode) { n.run(15*second, 20*ms, 0); n.run(10*time.Minute, 20*ms, 2000) }, 20 * ms, 30 * ms},
 		"a spell that is over":    {func(n *lateNode) { n.run(time.Minute, 40*ms, 0); n.run(20*second, 0, 2000) }, 28 * ms, 30 * ms},
 		"an overload":             {func(n *lateNode) { n.run(time.Minute, 60*ms, 0) }, 30 * ms, 30 * ms},
-		"links that lose packets": {func(n *lateNode) { n.losses.until.Store(int64(time.Hour)); n.run(time.Minute, 20*ms, 0) }, 30 * ms, 30 * ms},
+		"links that lose packets": {func(n *lateNode) { n.witnesses.losses.until.Store(int64(time.Hour)); n.run(time.Minute, 20*ms, 0) }, 30 * ms, 30 * ms},
 	} {
 		var n lateNode
 		c.past(&n)
-		if n.Observe(n.now, 30*ms, &n.losses); n.Excess() < c.least || n.Excess() > c.most {
+		if n.Observe(n.now, 30*ms, &n.witnesses); n.Excess() < c.least || n.Excess() > c.most {
 			t.Errorf("%s: the excess is %v", name, n.Excess())
 		}
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 // A node is slow if it is far later than most of its peers, on the network, in its shards or in reading its disk, for the work that it does.
+// So is one for which requests pile up in its routers.
 // It then leads nothing until it has passed a probe: it must do its share of the work, made up with ballast, without being that late.
 // journal/slow-nodes.md has the reasons.
 const (
@@ -17,6 +18,8 @@ const (
 	// Far later is slowRatio times, for a node that sends its share. It is less for one that sends less, down to leastRatio.
 	// An idle node seems about as late as busy peers, since it is timed on its links to them.
 	slowRatio, leastRatio = 4.0, 2.0
+	// A node for which requests pile up must send under this part of its share. Among nodes that are all nearly full, any may be the first.
+	behindUnder = 0.85
 	// Peers that are late too have said so after this long.
 	noticeTime = 600 * time.Millisecond
 	// From then on, a node that is veryLate is slow after slowAfter. One that is less late has longer, in proportion.
@@ -28,6 +31,7 @@ type slowness struct {
 	judged    time.Duration
 	late      bool          // by slowAt or more
 	veryLate  bool          // just now
+	backlog   bool          // its routers say that it alone falls behind
 	comparing bool          // it needs to know its peers' effort
 	evidence  time.Duration // for how long it has been far later than its peers, weighed by how late
 	usual     Effort        // in a second, when it was last neither late nor slow
@@ -56,7 +60,7 @@ func (t *Tracker) judgeSelf(now time.Duration) {
 	elapsed := min(now-s.judged, Interval)
 	s.judged, s.late, s.veryLate = now, late >= slowAt, present >= veryLate
 	prompter, rest := t.peersUnder(now, late/leastRatio, false)
-	s.comparing = s.probe != nil || s.late && prompter > rest
+	s.comparing = s.probe != nil || s.backlog || s.late && prompter > rest
 	if s.probe != nil {
 		t.judgeProbe(now, max(present, t.workWaits()))
 		return
@@ -71,9 +75,23 @@ func (t *Tracker) judgeSelf(now time.Duration) {
 	} else if late >= veryLate || t.workload() <= 1 { // control relieves an overworked node of just enough
 		s.evidence += elapsed * min(late, veryLate) / veryLate
 	}
-	if s.evidence >= slowAfter || t.starved(now) {
+	if s.evidence >= slowAfter || t.starved(now) || t.fallsBehind(now) {
 		s.evidence, s.probe = 0, newProbe(now)
 	}
+}
+
+// RoutersSay takes whether requests pile up for this node alone. Call it before each Tick.
+func (t *Tracker) RoutersSay(backlog bool) { t.slowness.backlog = backlog }
+
+// fallsBehind reports whether they do so though it sends less than its peers. Otherwise it is only overworked, and control relieves it.
+func (t *Tracker) fallsBehind(now time.Duration) bool {
+	working := 0 // peers that aren't slow themselves, and have said how much they do
+	for _, p := range t.peers {
+		if p.heard(now) && p.yardstick.effort != nil {
+			working++
+		}
+	}
+	return t.slowness.backlog && working > 1 && t.workload() < behindUnder
 }
 
 // judgeProbe needs no lasting evidence, so that ballast stops before it has filled a link.

@@ -238,3 +238,15 @@ func TestAPeerThatComesBackWhileSlowIsCaughtUpAtTheSlowestPace(t *testing.T) {
 		t.Errorf("it has recovered, and still counts as %v late", leader.LatenessTo("a"))
 	}
 }
+
+func TestANodeForWhichRequestsPileUpIsSlowUnlessItIsOverworked(t *testing.T) {
+	for sends, want := range map[float64]bool{0.7e6: true, 0.95e6: false, 1.5e6: false} {
+		c := newTrio()
+		c.nodes[0].sends, c.nodes[1].sends, c.nodes[2].sends = sends, 1e6, 1e6
+		c.run(10 * time.Second)
+		c.nodes[0].RoutersSay(true)
+		if slow := c.run(500*ms) > 0; slow != want {
+			t.Errorf("sending %v bytes a second, it is found slow: %v", sends, slow)
+		}
+	}
+}

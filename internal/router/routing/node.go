@@ -63,6 +63,7 @@ type Stream struct {
 	ping      bool           // one is to be sent
 	stamp     int64          // the node's latest, to be echoed
 	gap       time.Duration  // what the node last asked for between batches
+	leeway    time.Duration  // likewise, what it adds to the window's aim
 	losing    bool           // the node's latest word on whether any router is losing packets
 }
 
@@ -187,6 +188,9 @@ func (n *node) aim(now time.Duration) aim {
 	}
 	if n.link.Overflows(now) || n.stream != nil && n.stream.losing && n.link.Strained(now) {
 		a.queued, a.growth = overflowDelay, overflowGrowth
+	}
+	if n.stream != nil && !n.window.hotKeysWait(now) {
+		a.queued += n.stream.leeway
 	}
 	a.queued = max(a.queued, n.trial.tolerated()-a.path-a.paced)
 	return a
@@ -383,6 +387,7 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 		batch.Notices = append(batch.Notices, n.Notice)
 	}
 	r.ration.Offer(now, batch, r.shedder.RanksHeard())
+	batch.HoldsBack, batch.FallsBehind = s.node.window.holdsBack(now), s.node.window.fallsBehind(now)
 	batch.Losing, s.notices, s.ping = s.node.link.Overflows(now), nil, false
 	return batch, max(s.gap, s.node.link.Pace())
 }
@@ -419,7 +424,7 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	r.notePause() // on waking, answers may come before the beat
 	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
 	if batch.StampNs > s.stamp {
-		s.stamp, s.losing = batch.StampNs, batch.Losing
+		s.stamp, s.losing, s.leeway = batch.StampNs, batch.Losing, time.Duration(batch.LeewayMs)*time.Millisecond
 		n.inquiries.ration.hear(now, time.Duration(batch.InquiryGapNs))
 	}
 	returned, suspected := n.link.Silence(now) >= liveness.DeadAfter, n.silent(now, false)
@@ -526,6 +531,9 @@ func (r *Router) sendPing(n *node, s *Stream) {
 func (r *Router) review(n *node, s *Stream) {
 	n.nextReview = r.now + reviewGap
 	expiry := n.nextReview + beat // the next review may be too late for these
+	for _, c := range n.window.remove(func(c *call) bool { return c.table.routes.at(c.req.Hash).leader != n }) {
+		r.route(c) // a node that hands over for being slow may have no room to let them through for seconds
+	}
 	expired := func(c *call) bool { return c.deadline-targetDelay-lastTry <= expiry }
 	refused, moved := n.window.sweep(r.now, n.link.Pace(), func(c *call) bool {
 		c.rank = r.shedder.Stamp(r.now, c.req) // its key may have turned out to be hot, or busy

@@ -20,12 +20,14 @@ type bench struct {
 	deaf       bool   // the nodes take requests, and say nothing
 	paused     string // likewise, but only this one
 	leaderless bool
+	allLead    bool          // and not only "a"
 	stuck      uint64        // a table whose requests are taken, and never answered
 	deposed    []*wire.Route // "a" answers only pings, and the others know these routes
 	servers    []*server
 	hints      []*wire.HeatHint
 	lateness   time.Duration // of round trips, as the nodes also report
 	lastHash   uint64
+	overhear   func(*wire.RequestBatch) // may be nil
 
 	received   map[wire.Request_Kind]int
 	notices    int
@@ -91,6 +93,9 @@ func (b *bench) serve(s *server) {
 	if len(s.unsent) > 0 || s.woken {
 		batch, _ := b.Pack(b.time, s.stream, s.unsent)
 		s.unsent, s.woken, s.pinged = nil, false, s.pinged || batch.Ping
+		if b.overhear != nil {
+			b.overhear(batch)
+		}
 		b.notices += len(batch.Notices)
 		for _, req := range batch.Requests {
 			b.received[req.Kind]++
@@ -114,7 +119,7 @@ func (b *bench) serve(s *server) {
 		reply := &wire.Reply{Id: s.backlog[0].Id, Status: done}
 		if b.deposed != nil {
 			reply.Routes = slices.DeleteFunc(slices.Clone(b.deposed), func(r *wire.Route) bool { return !r.Desc.Range().Contains(s.backlog[0].Hash) })
-		} else if b.leaderless || s.stream.Address() != "a" {
+		} else if b.leaderless || s.stream.Address() != "a" && !b.allLead {
 			reply.Status = wire.Reply_MISADDRESSED
 		}
 		out.Replies, s.backlog = append(out.Replies, reply), s.backlog[1:]

@@ -186,6 +186,7 @@ func (r *Router) beat() {
 		r.account.Stalled(r.now, late)
 	}
 	r.account.Review(r.now)
+	markOutliers(r.now, r.watched, r.account.InUse())
 	for i := 0; i < len(r.watched); i++ { // looking at one may add another
 		r.look(r.watched[i])
 	}

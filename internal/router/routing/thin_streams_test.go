@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/heat"
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/node/intake"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -20,6 +20,7 @@ type fleet struct {
 	queue   []queuedRead
 	credit  int
 	stalled bool
+	node    *intake.Witnesses // nil unless it makes trials
 }
 
 type queuedRead struct {
@@ -38,6 +39,16 @@ func newFleet(seed uint64) *fleet {
 		for id := range uint64(fleetTables) {
 			f.tables[i] = append(f.tables[i], f.routers[i].table(id+1))
 		}
+	}
+	return f
+}
+
+// withTrials has the node make them, as a real one does.
+func (f *fleet) withTrials() *fleet {
+	f.node = new(intake.Witnesses)
+	for _, b := range f.routers {
+		witness := new(intake.Witness)
+		b.overhear = func(batch *wire.RequestBatch) { f.node.Hear(b.time, witness, batch) }
 	}
 	return f
 }
@@ -66,13 +77,22 @@ func (f *fleet) run(d time.Duration, demands ...*demand) {
 		}
 		for f.credit = min(f.credit, 999) + fleetCapacity; f.credit >= 1000 && len(f.queue) > 0 && !f.stalled; f.queue = f.queue[1:] {
 			if q := f.queue[0]; q.from.time > q.stale { // as a real node's intake does
-				q.from.Receive(q.from.time, q.stream, &wire.ReplyBatch{Replies: []*wire.Reply{{Id: q.id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}}})
+				f.answer(q, &wire.Reply{Id: q.id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY})
 			} else {
-				q.from.Receive(q.from.time, q.stream, &wire.ReplyBatch{Replies: []*wire.Reply{{Id: q.id, Status: done}}})
+				f.answer(q, &wire.Reply{Id: q.id, Status: done})
 				f.credit -= 1000
 			}
 		}
 	}
+}
+
+func (f *fleet) answer(q queuedRead, reply *wire.Reply) {
+	batch := &wire.ReplyBatch{Replies: []*wire.Reply{reply}, StampNs: int64(q.from.time)}
+	if f.node != nil {
+		f.node.Review(q.from.time)
+		f.node.Tell(batch)
+	}
+	q.from.Receive(q.from.time, q.stream, batch)
 }
 
 // takeFrom moves a router's reads to the node's queue, and has its probes answered at once.
@@ -144,6 +164,17 @@ func TestQuietTablesKeepTheirRoomInAThinStreamsLine(t *testing.T) {
 	}
 }
 
+func TestANodesTrialsDoNotPutOffTheRefusalsOfATrueOverload(t *testing.T) {
+	for _, excess := range []demand{{times: 2}, {times: 2, suspects: 0.2}, {times: 3, oneTable: true}} {
+		f, quiet, onset, plateau := newFleet(1).withTrials(), &demand{times: 0.2}, excess, excess
+		f.run(10*time.Second, &demand{times: quiet.times}, &onset)
+		f.run(30*time.Second, quiet, &plateau)
+		if quantile(plateau.served, 0.5) > time.Second || quantile(plateau.refused, 0.95) > standingWait || excess.oneTable && len(quiet.refused) > 0 {
+			t.Errorf("the excess: %v; the quiet tables: %v", &plateau, quiet)
+		}
+	}
+}
+
 func TestAStallRefusesNobodyOnThinStreams(t *testing.T) {
 	for stall, times := range map[time.Duration]float64{time.Second: 0.9, 1800 * ms: 0.7} {
 		f, all := newFleet(1), &demand{times: times, suspects: 0.1}
@@ -171,7 +202,7 @@ func (f *fleet) runLate(d, mean time.Duration, load *demand) {
 		f.queue = slices.DeleteFunc(f.queue, func(q queuedRead) bool {
 			due := q.from.time-q.sent >= mean/2 && f.random.Float64() < float64(2*ms)/float64(mean)
 			if due {
-				q.from.Receive(q.from.time, q.stream, &wire.ReplyBatch{Replies: []*wire.Reply{{Id: q.id, Status: done}}})
+				f.answer(q, &wire.Reply{Id: q.id, Status: done})
 			}
 			return due
 		})
@@ -181,7 +212,7 @@ func (f *fleet) runLate(d, mean time.Duration, load *demand) {
 // A node that leads a tournament's partition gets this much from each of production's routers.
 func TestADelayThatNoLoadCausesRefusesNobodyOnThinStreams(t *testing.T) {
 	refuses := func(mean time.Duration) (bool, *demand) {
-		f, load := newFleet(1), &demand{times: 2.4}
+		f, load := newFleet(1).withTrials(), &demand{times: 2.4}
 		f.runLate(15*time.Second, mean, &demand{times: load.times})
 		f.runLate(10*time.Second, mean, load)
 		return len(load.refused) > 0, load
@@ -189,10 +220,9 @@ func TestADelayThatNoLoadCausesRefusesNobodyOnThinStreams(t *testing.T) {
 	if refused, load := refuses(170 * ms); refused {
 		t.Fatalf("within the window's aim: %v", load)
 	}
-	if knownbug.Fails(t, "F11", "beyond it") {
-		return
-	}
-	if refused, load := refuses(250 * ms); refused {
-		t.Errorf("beyond it: %v", load)
+	for _, mean := range []time.Duration{250 * ms, 350 * ms} {
+		if refused, load := refuses(mean); refused {
+			t.Errorf("beyond it, at %v: %v", mean, load)
+		}
 	}
 }

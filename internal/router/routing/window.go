@@ -70,6 +70,7 @@ type window struct {
 	stalled       time.Duration // see shareToYielding; zero for never
 	surgeUntil    time.Duration // a little after it last refused a hot key, which waits in no line
 	onset         onset         // see claim
+	outlier       bool          // most of the router's other windows have room; see markOutliers
 
 	// Calls that find it full wait in the line that their keys' leaders name. Each line is judged alone, so that busy keys can't cost the others their wait.
 	lines  [wire.Line_MILDLY_HOT + 1]line
@@ -282,12 +283,13 @@ func (w *window) shorten(c *call, brief int) (refuse bool) {
 
 // tolerated is how long a line may stay, though it doesn't drain, without being cut. So many calls make a brief wait.
 // A cut refuses bystanders along with the keys of a surge that have yet to be found, so it is put off while there may be such keys.
+// It is put off as long before an outlier, whose partitions should get other leaders meanwhile.
 func (w *window) tolerated(now time.Duration, l wire.Line, brief int) int {
 	early, busierWait, room := now-w.lines[l].since < surgeFoundIn, w.waitingTo(l) < w.waiting(), brief+standingRoom
 	switch {
 	case early && l == wire.Line_SUSPECTS:
 		return longQueue
-	case early && (busierWait || now < w.surgeUntil):
+	case early && (busierWait || now < w.surgeUntil || w.outlier):
 		return min(surgeRooms*room, longQueue)
 	case busierWait: // a thin stream's calls would reach their deadlines before they had filled so many rooms
 		return min(max(surgeRooms*brief, 2*room), longQueue)
@@ -361,17 +363,23 @@ func (w *window) pop() *call {
 }
 
 // pick removes calls out of turn, each if there are more places for it than calls have been picked.
-func (w *window) pick(places func(*call) int) (picked []*call) {
+func (w *window) pick(places func(*call) int) []*call {
+	count := 0
+	return w.remove(func(c *call) bool {
+		if places(c) <= count {
+			return false
+		}
+		count++
+		return true
+	})
+}
+
+// remove takes the calls that pass the test out of their lines.
+func (w *window) remove(test func(*call) bool) (removed []*call) {
 	for i := range w.lines {
-		w.lines[i].calls.Sweep(func(c *call) bool {
-			if places(c) <= len(picked) {
-				return false
-			}
-			picked = append(picked, c)
-			return true
-		})
+		removed = append(removed, w.lines[i].calls.Sweep(test)...)
 	}
-	return picked
+	return removed
 }
 
 // sweep removes the calls that pass the test or have waited too long, and those that the test has given another line, or a later place.

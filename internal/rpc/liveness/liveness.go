@@ -107,6 +107,9 @@ func (a *Account) countLinks(now time.Duration) {
 	}
 }
 
+// InUse is how many links have lately been used, as of the last Review.
+func (a *Account) InUse() int { return a.inUse }
+
 // LossyShare is the part of the links that have lately seemed to lose a packet.
 func (a *Account) LossyShare() float64 { return float64(a.lossy) / float64(max(1, a.inUse, a.lossy)) }
 

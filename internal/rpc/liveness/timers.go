@@ -70,6 +70,9 @@ const (
 	// It has those who still follow the silent node ask for its place.
 	ComplainAfter = 830 * time.Millisecond
 
+	// It tells a node that it falls behind once requests have piled up for it for this long. That outlasts a stall, which a handover would not cure.
+	FallsBehindAfter = time.Second
+
 	// Peers ping each other this often.
 	PingInterval = 100 * time.Millisecond
 	// They give up one that has been punctual, and elect. This is also the longest that they promise not to.

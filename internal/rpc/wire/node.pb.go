@@ -3371,6 +3371,7 @@ type NodeReport struct {
 	CrowdingTables        []uint64               `protobuf:"fixed64,140,rep,packed,name=crowding_tables,json=crowdingTables,proto3" json:"crowding_tables,omitempty"`     // those whose histories are filling its disk, which then counts as full
 	CrowdedBySetAside     bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
 	PaceNs                int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`                                       // between its batches, because its network is late
+	AmbientPaceNs         int64                  `protobuf:"varint,1440,opt,name=ambient_pace_ns,json=ambientPaceNs,proto3" json:"ambient_pace_ns,omitempty"`             // what that may be with no load to blame, as on a crowded host
 	Slow                  bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
 	WallMs                int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
 	SteadyMs              int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`                                // the same, ignoring jumps: see clock.Steady
@@ -3581,6 +3582,13 @@ func (x *NodeReport) GetCrowdedBySetAside() bool {
 func (x *NodeReport) GetPaceNs() int64 {
 	if x != nil {
 		return x.PaceNs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetAmbientPaceNs() int64 {
+	if x != nil {
+		return x.AmbientPaceNs
 	}
 	return 0
 }
@@ -4523,7 +4531,7 @@ const file_node_proto_rawDesc = "" +
 	"uncompared\x12\x1b\n" +
 	"\bdisputed\x18\x83\x06 \x01(\bR\bdisputed\x12$\n" +
 	"\rhistory_bytes\x18\x8c\x01 \x01(\x03R\fhistoryBytes\x12\x17\n" +
-	"\x06edited\x18\xc8\v \x01(\bR\x06editedJ\x04\b\x16\x10\x19\"\xbc\r\n" +
+	"\x06edited\x18\xc8\v \x01(\bR\x06editedJ\x04\b\x16\x10\x19\"\xe5\r\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -4556,7 +4564,8 @@ const file_node_proto_rawDesc = "" +
 	"\tdisk_used\x18\x84\x01 \x01(\x03R\bdiskUsed\x12(\n" +
 	"\x0fcrowding_tables\x18\x8c\x01 \x03(\x06R\x0ecrowdingTables\x12/\n" +
 	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
-	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12\x12\n" +
+	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12'\n" +
+	"\x0fambient_pace_ns\x18\xa0\v \x01(\x03R\rambientPaceNs\x12\x12\n" +
 	"\x04slow\x18\n" +
 	" \x01(\bR\x04slow\x12\x17\n" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1b\n" +

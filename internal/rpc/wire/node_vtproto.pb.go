@@ -1162,6 +1162,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DiskUsed = m.DiskUsed
 	r.CrowdedBySetAside = m.CrowdedBySetAside
 	r.PaceNs = m.PaceNs
+	r.AmbientPaceNs = m.AmbientPaceNs
 	r.Slow = m.Slow
 	r.WallMs = m.WallMs
 	r.SteadyMs = m.SteadyMs
@@ -3787,6 +3788,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.Clock.EqualVT(that.Clock) {
+		return false
+	}
+	if this.AmbientPaceNs != that.AmbientPaceNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7358,6 +7362,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AmbientPaceNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AmbientPaceNs))
+		i--
+		dAtA[i] = 0x5a
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Clock != nil {
 		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9782,6 +9793,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.Clock != nil {
 		l = m.Clock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AmbientPaceNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AmbientPaceNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18207,6 +18221,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AmbientPaceNs", wireType)
+			}
+			m.AmbientPaceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AmbientPaceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -208,10 +208,13 @@ type RequestBatch struct {
 	Ping          bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`                               // send one at once
 	LatenessNs    int64                  `protobuf:"varint,5,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the router's; see package liveness
 	Notices       []*Notice              `protobuf:"bytes,6,rep,name=notices,proto3" json:"notices,omitempty"`
-	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                  // the latest ReplyBatch.stamp_ns
-	ClientsWait   bool                   `protobuf:"varint,280,opt,name=clients_wait,json=clientsWait,proto3" json:"clients_wait,omitempty"` // since it heard that stamp, the router has seen that the clients of these writes still wait
-	Losing        bool                   `protobuf:"varint,281,opt,name=losing,proto3" json:"losing,omitempty"`                              // this link is strained, and the router has lately lost a packet
-	RanksEach     float32                `protobuf:"fixed32,111,opt,name=ranks_each,json=ranksEach,proto3" json:"ranks_each,omitempty"`      // that the node may send for each of these requests and notices; zero for no limit. See heat.Ration
+	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                   // the latest ReplyBatch.stamp_ns
+	ClientsWait   bool                   `protobuf:"varint,280,opt,name=clients_wait,json=clientsWait,proto3" json:"clients_wait,omitempty"`  // since it heard that stamp, the router has seen that the clients of these writes still wait
+	Losing        bool                   `protobuf:"varint,281,opt,name=losing,proto3" json:"losing,omitempty"`                               // this link is strained, and the router has lately lost a packet
+	FallsBehind   bool                   `protobuf:"varint,1440,opt,name=falls_behind,json=fallsBehind,proto3" json:"falls_behind,omitempty"` // ordinary requests have been piling up for this node, and for few others
+	HoldsBack     bool                   `protobuf:"varint,1441,opt,name=holds_back,json=holdsBack,proto3" json:"holds_back,omitempty"`       // more than a few ordinary requests wait for this node's window, and no hot keys' do
+	LostPackets   uint32                 `protobuf:"varint,1442,opt,name=lost_packets,json=lostPackets,proto3" json:"lost_packets,omitempty"` // with holds_back: on this connection since they were last counted, as the router's kernel knows
+	RanksEach     float32                `protobuf:"fixed32,111,opt,name=ranks_each,json=ranksEach,proto3" json:"ranks_each,omitempty"`       // that the node may send for each of these requests and notices; zero for no limit. See heat.Ration
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +333,27 @@ func (x *RequestBatch) GetLosing() bool {
 	return false
 }
 
+func (x *RequestBatch) GetFallsBehind() bool {
+	if x != nil {
+		return x.FallsBehind
+	}
+	return false
+}
+
+func (x *RequestBatch) GetHoldsBack() bool {
+	if x != nil {
+		return x.HoldsBack
+	}
+	return false
+}
+
+func (x *RequestBatch) GetLostPackets() uint32 {
+	if x != nil {
+		return x.LostPackets
+	}
+	return 0
+}
+
 func (x *RequestBatch) GetRanksEach() float32 {
 	if x != nil {
 		return x.RanksEach
@@ -432,6 +456,7 @@ type ReplyBatch struct {
 	StampNs       int64                  `protobuf:"varint,7,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`                     // the node's clock
 	LatenessNs    int64                  `protobuf:"varint,6,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"`            // the node's; see package liveness
 	Losing        bool                   `protobuf:"varint,280,opt,name=losing,proto3" json:"losing,omitempty"`                                    // some router has just said that it is
+	LeewayMs      uint32                 `protobuf:"varint,1440,opt,name=leeway_ms,json=leewayMs,proto3" json:"leeway_ms,omitempty"`               // answers may take this much longer before the window shrinks
 	GapNs         int64                  `protobuf:"varint,4,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"`                           // the node is congested, and asks for this long between small batches
 	InquiryGapNs  int64                  `protobuf:"varint,1420,opt,name=inquiry_gap_ns,json=inquiryGapNs,proto3" json:"inquiry_gap_ns,omitempty"` // what each router is to leave between batches that only inquire; zero unless the node gets too many. See intake.InquiryRation
 	unknownFields protoimpl.UnknownFields
@@ -515,6 +540,13 @@ func (x *ReplyBatch) GetLosing() bool {
 		return x.Losing
 	}
 	return false
+}
+
+func (x *ReplyBatch) GetLeewayMs() uint32 {
+	if x != nil {
+		return x.LeewayMs
+	}
+	return 0
 }
 
 func (x *ReplyBatch) GetGapNs() int64 {
@@ -1431,7 +1463,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\xa3\x03\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\x8b\x04\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x12\x19\n" +
@@ -1445,7 +1477,11 @@ const file_request_proto_rawDesc = "" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
 	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\x12\"\n" +
 	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\x12\x17\n" +
-	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\x12\x1d\n" +
+	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\x12\"\n" +
+	"\ffalls_behind\x18\xa0\v \x01(\bR\vfallsBehind\x12\x1e\n" +
+	"\n" +
+	"holds_back\x18\xa1\v \x01(\bR\tholdsBack\x12\"\n" +
+	"\flost_packets\x18\xa2\v \x01(\rR\vlostPackets\x12\x1d\n" +
 	"\n" +
 	"ranks_each\x18o \x01(\x02R\tranksEach\"\x9d\x01\n" +
 	"\x06Notice\x12\x14\n" +
@@ -1455,7 +1491,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x1c\n" +
 	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1f\n" +
 	"\vbatch_items\x18< \x01(\rR\n" +
-	"batchItems\"\xac\x02\n" +
+	"batchItems\"\xca\x02\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
@@ -1465,7 +1501,8 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
-	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
+	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x1c\n" +
+	"\tleeway_ms\x18\xa0\v \x01(\rR\bleewayMs\x12\x15\n" +
 	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\x12%\n" +
 	"\x0einquiry_gap_ns\x18\x8c\v \x01(\x03R\finquiryGapNs\"\xa6\x0e\n" +
 	"\aRequest\x12\x0e\n" +

@@ -36,6 +36,9 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.EchoNs = m.EchoNs
 	r.ClientsWait = m.ClientsWait
 	r.Losing = m.Losing
+	r.FallsBehind = m.FallsBehind
+	r.HoldsBack = m.HoldsBack
+	r.LostPackets = m.LostPackets
 	r.RanksEach = m.RanksEach
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
@@ -94,6 +97,7 @@ func (m *ReplyBatch) CloneVT() *ReplyBatch {
 	r.StampNs = m.StampNs
 	r.LatenessNs = m.LatenessNs
 	r.Losing = m.Losing
+	r.LeewayMs = m.LeewayMs
 	r.GapNs = m.GapNs
 	r.InquiryGapNs = m.InquiryGapNs
 	if rhs := m.Replies; rhs != nil {
@@ -397,6 +401,15 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 	if this.Losing != that.Losing {
 		return false
 	}
+	if this.FallsBehind != that.FallsBehind {
+		return false
+	}
+	if this.HoldsBack != that.HoldsBack {
+		return false
+	}
+	if this.LostPackets != that.LostPackets {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -500,6 +513,9 @@ func (this *ReplyBatch) EqualVT(that *ReplyBatch) bool {
 		return false
 	}
 	if this.InquiryGapNs != that.InquiryGapNs {
+		return false
+	}
+	if this.LeewayMs != that.LeewayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -923,6 +939,37 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostPackets != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostPackets))
+		i--
+		dAtA[i] = 0x5a
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.HoldsBack {
+		i--
+		if m.HoldsBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5a
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.FallsBehind {
+		i--
+		if m.FallsBehind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5a
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Losing {
 		i--
 		if m.Losing {
@@ -1139,6 +1186,13 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeewayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeewayMs))
+		i--
+		dAtA[i] = 0x5a
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.InquiryGapNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InquiryGapNs))
@@ -2235,6 +2289,15 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.Losing {
 		n += 3
 	}
+	if m.FallsBehind {
+		n += 3
+	}
+	if m.HoldsBack {
+		n += 3
+	}
+	if m.LostPackets != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostPackets))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2305,6 +2368,9 @@ func (m *ReplyBatch) SizeVT() (n int) {
 	}
 	if m.InquiryGapNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InquiryGapNs))
+	}
+	if m.LeewayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeewayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2946,6 +3012,65 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Losing = bool(v != 0)
+		case 1440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallsBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FallsBehind = bool(v != 0)
+		case 1441:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsBack = bool(v != 0)
+		case 1442:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostPackets", wireType)
+			}
+			m.LostPackets = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostPackets |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3343,6 +3468,25 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InquiryGapNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeewayMs", wireType)
+			}
+			m.LeewayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeewayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -199,6 +199,9 @@ var introduced = map[Level][]string{
 		// Which cluster is meant. These need no gate: the catalog has nothing of them, and release 0.5 does without.
 		"TimelinesRequest.line", "TimelineList.clusters", "Timeline.deleted_here", "Transfer.line", "Transfer.round",
 
+		// Slow nodes. These need no gate: nothing of them is stored, and release 0.5 does without.
+		"RequestBatch.falls_behind", "RequestBatch.holds_back", "RequestBatch.lost_packets", "ReplyBatch.leeway_ms", "NodeReport.ambient_pace_ns",
+
 		// Deletions.
 		"Table.closing", "ShipOrder.frees_room",
 
