@@ -41,6 +41,7 @@ wrong answers don't suffer from that. Latencies do.
 - [zones-first](zones-first.md): spreading over zones is a repair, and new nodes soon lead
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
 - [overload-rules](overload-rules.md): every threshold of the pace, the window and slow nodes
+- [outliers](outliers.md): routers tell a node that it alone falls behind, and the node tries wider windows for them all
 - [thin-streams](thin-streams.md): lines that were bounded in calls held seconds of work among 200 routers
 - [starved-routers](starved-routers.md): a router's own lag is no node's queue and no lost packet, and one that is far behind stands aside
 - [ambient-lateness](ambient-lateness.md): hot keys are refused only for lateness that refusing them can relieve

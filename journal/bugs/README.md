@@ -231,7 +231,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [F14](f14-full-size.md) | the store collapsed at production's size, and now its routers fall behind there | **open** |
 | [F15](f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
 | [F48](f48-a-probe-with-no-yardstick.md) | beside an earlier release, a slow node was given leaders again and again | fixed |
-| [F109](f109-a-node-that-has-just-turned-slow.md) | requests wait while a node that has just turned slow still leads | **open** |
+| [F109](f109-a-node-that-has-just-turned-slow.md) | requests wait while a node that has just turned slow still leads | **partly open** |
 | [F16](f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | fixed |
 | [F17](f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |
 | [F18](f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | fixed |

@@ -1,6 +1,6 @@
 # F109: requests wait while a node that has just turned slow still leads
 
-This bug is open. It was **found by** the author of [the rule for slow nodes](../slow-nodes.md), on real processes.
+This bug is partly open. It was **found by** the author of [the rule for slow nodes](../slow-nodes.md), on real processes.
 
 **How it shows.** In the simulation, three nodes take 600 requests a second, and one link is cut to a tenth. Nearly all of that node's requests are refused or take over a second for 2 s, and some for up to 6 s. A few writes end unknown.
 
@@ -24,3 +24,9 @@ Neither was kept. They gain about a tenth, which is within the seeds' spread, an
 The narrowest link costs least, probably since its peers give the node up and elect. So a slow node might do better to fall silent than to hand over. That was not tried.
 
 **Test.** `TestALinkThatTurnsSlowCostsNoMoreThanACrash`, marked.
+
+## On crowded hosts
+
+There a node could lead for 9 s or for ever, since its peers are late too, and most of its requests were refused meanwhile. [That is mended](../outliers.md#one-node): its routers tell it that it falls behind, and wait for the handover. `TestANodeThatFallsBehindOnCrowdedHostsHandsOverBeforeManyAreRefused` shows it, and refused 6% before.
+
+On a link that loses packets the same change turns most refusals into waits, but the handover is no quicker, so the marked test still fails.

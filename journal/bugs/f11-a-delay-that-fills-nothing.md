@@ -56,4 +56,6 @@ In two traced seeds, ordinary lines of 57 to 83 calls stood for 2 s on a congest
 
 ## At full size
 
-This bug may have caused most refusals in [a run with 600 nodes](../where-the-time-goes.md#why-bystanders-were-refused) on very poor hosts. On better ones, wider windows gained nothing, but [that trial was void](../starved-routers.md#windows-aimed-at-100-ms). A stream there carries 12 to 30 requests a second. That is too few for a trial to show a gain, and the load had grown since the last calm, so none was due. `TestADelayThatNoLoadCausesRefusesNobodyOnThinStreams` is marked as expected to fail.
+This bug may have caused most refusals in [a run with 600 nodes](../where-the-time-goes.md#why-bystanders-were-refused) on very poor hosts. On better ones, wider windows gained nothing, but [that trial was void](../starved-routers.md#windows-aimed-at-100-ms). A stream there carries 12 to 30 requests a second. That is too few for a trial to show a gain, and the load had grown since the last calm, so none was due. `TestADelayThatNoLoadCausesRefusesNobodyOnThinStreams` showed that.
+
+**The node now [makes the trial](../outliers.md#a-delay-that-all-share)** for all its routers, and that test passes, as does `TestADelayThatAllNodesShareOnCrowdedHostsRefusesLittle`. It makes none on a link that really loses packets, or for a router that is refusing hot keys.

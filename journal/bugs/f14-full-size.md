@@ -19,6 +19,14 @@ On one machine, a router on a simulated poor host then showed [why a core was id
 
 **Answers over 5 s.** A request's 4 s count from when its router reads it, so the time that it lay in its socket comes on top. Counting that time would take a system call for every request, in a router that is already behind. It was not tried.
 
-**Test.** `TestARequestThatARouterReadsLateIsAnsweredInTime` is marked, and shows that with a pause. Falling behind takes hundreds of machines, and `heatsink bench fleet` is the way to run it.
+**Test.** `TestARequestThatARouterReadsLateIsAnsweredInTime` showed that with a pause, until [it was mended](#time-in-the-socket). Falling behind takes hundreds of machines, and `heatsink bench fleet` is the way to run it.
 
 **At `10f32304`**, [the full size](../where-the-time-goes.md#the-second-run) served 99% of its load. The typical router kept up, and those on starved hosts did not.
+
+## Time in the socket
+
+It now comes off a request's 4 s, down to one. We had thought that this needs a system call for every request. But a request can't have lain in its socket for longer than the connection has been idle, so only those idle for over 500 ms are asked about. A request that is over 4 s old keeps its whole time: it is late whatever happens, and would only be refused, or end unknown, for nothing.
+
+`TestARequestThatARouterReadsLateIsAnsweredInTime` has lost its mark, and `TestTimeInTheSocketCountsTowardTheFiveSeconds` has the arithmetic. The call's cost was not measured: every write already makes the same one.
+
+**Still open.** A router whose own network is late takes that for a queue at every node. `TestARouterWhoseOwnNetworkIsLateRefusesNobody` is marked, and [two designs](../outliers.md#a-delay-that-all-share) did not mend it safely.
