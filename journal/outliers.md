@@ -41,7 +41,7 @@ Then there is nobody to hand over to, and only more load tells a delay from a qu
 
 **[A window that tolerates the delay it has when nearly empty](../experiments/outliers/inherent-delay.patch)** needs no message, and also covers one router's late network, where it refused 151 for 1,148. It lost twice. Routers that tolerate more gain at the others' cost, so in a true overload on thin streams the median answer took 0.7 to 1.3 s, for 0.42. And on full links 2,283 writes ended unknown, where three are allowed.
 
-**So the node [runs the trial](../internal/node/intake/trial.go)**, for all routers at once. When a quarter of them hold ordinary calls back, it adds 250 ms to their aim, and then 750, and keeps that while it serves a tenth more than with none. What remained was what to do about links that seem to lose packets.
+**So the node [runs the trial](../internal/node/intake/trial.go)**, for all routers at once. When a quarter of them hold over eight ordinary calls back, it adds 250 ms to their aim, and then 750, and keeps that while it serves a tenth more than with none. What remained was what to do about links that seem to lose packets.
 
 | the leeway applies | all nodes send up to 150 ms late | up to 250 | all shards are up to 250 ms late | full links: writes unknown, in 15 seeds |
 |---|--:|--:|--:|--:|
@@ -54,6 +54,7 @@ Those are refusals for each of two seeds, with steps of 125, 350 and 750 ms. A c
 
 - Counting all replies made a node that refused stale requests seem to gain, and it kept the widest windows. Only what is served counts.
 - A first step of 125 ms added no whole place to a window of two.
+- When any waiting call counted, a table far over its budget kept its nodes in trials, by the noise of a hundred answers a second.
 - With trials during a surge, bystanders waited long in 2 seeds of 32, twice over. Hot keys fill whatever room there is, so a window that refuses them neither asks for leeway nor uses it. **So a tournament's leaders get none while it lasts.**
 - In the model of 25 routers, delays of 250 and 350 ms now refuse nobody. At 600 ms it took about 12 s to find the gain, with earlier constants.
 
@@ -64,4 +65,4 @@ Those are refusals for each of two seeds, with steps of 125, 350 and 750 ms. A c
 - **A link that turns slow** ([F109](bugs/f109-a-node-that-has-just-turned-slow.md)) loses the very messages that would mend it. The verdict takes 1.5 to 3 s, and the handovers up to 2.7 s more, in TCP's backoff.
 - **One router's late network** ([F14](bugs/f14-full-size.md)). No node makes a trial for one router. The router could, with the evidence of all its links, but routers that overload the cluster together would each see a gain.
 - **A node with slow shards passes its probe**, which doesn't load them, and so leads and falls behind again every few seconds.
-- **[F12](bugs/f12-slow-recovery.md)** relapses in 2 seeds of 24, for 3. Two nodes can't carry that load, and the third needs 4.5 s for its probe and control 5 s more to give the leaders back. Nothing here shortens those.
+- **[F12](bugs/f12-slow-recovery.md)** relapses in 1 or 2 seeds of 24, for 3. Two nodes can't carry that load, and the third needs 4.5 s for its probe and control 5 s more to give the leaders back. Nothing here shortens those.

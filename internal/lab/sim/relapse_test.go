@@ -16,10 +16,10 @@ import (
 func TestServiceReturnsForGoodAfterOneSlowLink(t *testing.T) {
 	t.Parallel()
 	const from, to, end = 5 * time.Second, 10 * time.Second, 27 * time.Second
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 12} {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 11} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			// About one seed in ten relapses, and which ones changes with the code.
-			if seed == 12 && knownbug.Fails(t, "F12", `: \d% were refused or took over a second`) {
+			// About one seed in twenty relapses, and which ones changes with the code.
+			if seed == 11 && knownbug.Fails(t, "F12", `: \d% were refused or took over a second`) {
 				return
 			}
 			r := Play(t, Scenario{
