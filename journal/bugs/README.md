@@ -579,6 +579,8 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D1482](d1482-a-compressed-file-among-plain-ones.md) | a gzipped file among plain ones gave a wrong count of errors | fixed |
 | [H1483](h1483-a-name-that-is-not-utf-8.md) | a file's name that isn't UTF-8 held an import up | fixed |
 | [D1484](d1484-a-stalled-history-keeps-a-set-out.md) | `--at latest` restored a lost cluster's stalled history, and kept a newer set out | fixed |
+| [D1486](d1486-a-newer-set-under-another-id.md) | `--at latest` passed over a newer set that was made after a power cut | fixed |
+| [H1487](h1487-an-unrelated-set-stops-a-restore.md) | `--at latest` failed beside an unrelated cluster's set from below level 6 | fixed |
 | [D1485](d1485-a-killed-follower-leaves-ready.md) | `promote` gives no warning for a standby whose follower was killed long before | open |
 | [D1026](d1026-a-token-returns-another-clusters-export.md) | a `ClientToken` returned another cluster's export or import, and nothing was done | fixed |
 | [D1240](d1240-a-copy-deletes-the-originals-backup.md) | deleting a `FAILED` backup in a copy of a cluster deleted the original's | fixed |

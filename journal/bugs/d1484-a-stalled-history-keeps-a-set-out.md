@@ -4,6 +4,6 @@
 
 **Cause.** The command compared tables' latest times only with each other. If all had stalled, it succeeded at that old time, and the runbook's next step found the names taken.
 
-**Fix.** For another cluster it fails if one of that cluster's sets was begun over three minutes later, which is more than shipping's usual lag. It names the set, and the time to give to `--at`. A set from below level 6 doesn't say who made it, so any such counts. With no newer set, the old time is the best that there is.
+**Fix.** For another cluster it fails if one of that cluster's sets was begun over three minutes later, which is more than shipping's usual lag. It names the set, and the time to give to `--at`. Telling which sets are that cluster's took [a second try](d1486-a-newer-set-under-another-id.md). With no newer set, the old time is the best that there is.
 
 **Test.** `TestAStalledHistoryDoesNotKeepANewerSetOut`.

@@ -106,22 +106,32 @@ func TestAnotherClusterMustBeNamedForATableThatWasDeletedHere(t *testing.T) {
 	}
 }
 
-// D1484.
+// D1484, D1486 and H1487.
 func TestAStalledHistoryDoesNotKeepANewerSetOut(t *testing.T) {
-	for set, newer := range map[string]bool{
-		`"Status": "AVAILABLE", "CreationDateTime": 9000, "Cluster": "lost", "Control": "a"`:  true,
-		`"Status": "INCOMPLETE", "CreationDateTime": 9000`:                                    true,
-		`"Status": "AVAILABLE", "CreationDateTime": 260, "Cluster": "lost", "Control": "a"`:   false,
-		`"Status": "FAILED", "CreationDateTime": 9000, "Cluster": "lost", "Control": "a"`:     false,
-		`"Status": "AVAILABLE", "CreationDateTime": 9000, "Cluster": "drill", "Control": "b"`: false,
-		`"Status": "AVAILABLE", "CreationDateTime": 9000, "Control": "b"`:                     false,
+	const late, both = `"Status": "AVAILABLE", "CreationDateTime": 9000`, `{"Cluster": "lost"}, {"Cluster": "drill"}`
+	for name, c := range map[string]struct {
+		set, table, listed string
+		refused            bool
+	}{
+		"its own":                        {late + `, "Cluster": "lost", "Control": "a"`, "players", both, true},
+		"its own, without the table":     {late + `, "Cluster": "lost", "Control": "a"`, "guilds", both, true},
+		"within shipping's lag":          {`"Status": "AVAILABLE", "CreationDateTime": 260, "Cluster": "lost", "Control": "a"`, "players", both, false},
+		"a failed one":                   {`"Status": "FAILED", "CreationDateTime": 9000, "Cluster": "lost", "Control": "a"`, "players", both, false},
+		"below level 6":                  {`"Status": "INCOMPLETE", "CreationDateTime": 9000`, "players", both, true},
+		"below level 6, of other tables": {late, "guilds", both, false},
+		"a listed cluster's":             {late + `, "Cluster": "drill", "Control": "b"`, "players", both, false},
+		"perhaps its successor's":        {late + `, "Cluster": "drill", "Control": "b"`, "players", `{"Cluster": "drill"}`, true},
+		"an ID that was never shipped":   {late + `, "Cluster": "rebooted", "Control": "a"`, "players", both, true},
+		"no ID yet":                      {late + `, "Control": "a"`, "players", both, true},
+		"no ID, of other tables":         {late + `, "Control": "b"`, "guilds", both, false},
 	} {
 		said := restoreAllWith(t, RestoreAll{At: "latest", FromCluster: "lost", DryRun: true}, map[string]string{
-			"DescribeBackupSet": `{}`, "ListTables": `{}`, "ListBackupSets": `{"Sets": [{"SetId": "nightly", ` + set + `}]}`,
-			"ListTimelines": `{"Timelines": [{"TableName": "players", "Cluster": "lost", "Windows": [{"First": 100, "Last": 200}]}]}`,
+			"ListTables": `{}`, "ListBackupSets": `{"Sets": [{"SetId": "nightly", ` + c.set + `}]}`,
+			"DescribeBackupSet": `{"Members": [{"TableName": "` + c.table + `", "Outcome": "SAVED"}]}`,
+			"ListTimelines":     `{"Timelines": [{"TableName": "players", "Cluster": "lost", "Windows": [{"First": 100, "Last": 200}]}], "Clusters": [` + c.listed + `]}`,
 		})
-		if strings.Contains(said, "set nightly was begun later") != newer || strings.HasSuffix(said, "error: <nil>") == newer {
-			t.Errorf("beside %s: %s", set, said)
+		if strings.Contains(said, "set nightly was begun later") != c.refused || strings.HasSuffix(said, "error: <nil>") == c.refused {
+			t.Errorf("%s: %s", name, said)
 		}
 	}
 }

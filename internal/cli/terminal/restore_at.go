@@ -57,7 +57,7 @@ func (c *RestoreAll) planFrom(ctx context.Context, found restoreSource, present 
 		}
 	}
 	if !timelines[0].Own && c.At == "latest" {
-		if err := c.checkNoSetIsNewer(ctx, timelines[0].Cluster, at); err != nil {
+		if err := c.checkNoSetIsNewer(ctx, timelines, at); err != nil {
 			return nil, err
 		}
 	}
@@ -78,21 +78,56 @@ func (c *RestoreAll) planFrom(ctx context.Context, found restoreSource, present 
 }
 
 // checkNoSetIsNewer is for a lost cluster whose shipping may have stalled. Its old items would take the names that a newer set needs.
-func (c *RestoreAll) checkNoSetIsNewer(ctx context.Context, cluster string, at second) error {
+//
+// A set's label can't always tell. There is none below level 6, and a cluster that is founded again while shipping is stalled has
+// no ID, or one that the store never learns. So a set that has one of the tables counts, unless it is known to be another cluster's.
+func (c *RestoreAll) checkNoSetIsNewer(ctx context.Context, theirs []timeline, at second) error {
 	var list struct{ Sets []backupSet }
 	if err := c.client.Insist(ctx, client.Operator+"ListBackupSets", object{}, &list); err != nil {
 		return c.advise(err)
 	}
-	sets := slices.DeleteFunc(list.Sets, func(s backupSet) bool {
-		mayBeIts := s.Cluster == cluster || s.Cluster+s.Control == "" // below level 6 a set doesn't say who made it
-		return !mayBeIts || !s.restorable() || s.CreationDateTime <= float64(at)+catchUp.Seconds()
-	})
-	if len(sets) == 0 {
+	newer := slices.DeleteFunc(list.Sets, func(s backupSet) bool { return !s.restorable() || s.CreationDateTime <= float64(at)+catchUp.Seconds() })
+	if len(newer) == 0 {
 		return nil
 	}
-	set := slices.MaxFunc(sets, func(a, b backupSet) int { return cmp.Compare(a.CreationDateTime, b.CreationDateTime) })
-	return fmt.Errorf("nothing has been restored, since the history of cluster %s ends at %v, and the backup set %s was begun later, at %v. "+
-		"Restore that set if it is that cluster's. For any tables that it lacks, give --at %[2]v", cluster, at, set.ID, second(set.CreationDateTime))
+	slices.SortFunc(newer, func(a, b backupSet) int { return cmp.Compare(b.CreationDateTime, a.CreationDateTime) })
+	cluster := theirs[0].Cluster
+	others := c.clustersBeside(ctx, cluster)
+	for _, set := range newer {
+		if set.Cluster == cluster || !others[set.Cluster] && c.mayHoldAny(ctx, set, theirs) {
+			return fmt.Errorf("nothing has been restored, since the history of cluster %s ends at %v, and the backup set %s was begun later, at %v. "+
+				"Restore that set if it is that cluster's, whose ID may have changed. If it isn't, and for any tables that it lacks, give --at %[2]v",
+				cluster, at, set.ID, second(set.CreationDateTime))
+		}
+	}
+	return nil
+}
+
+// clustersBeside returns the IDs that are known to be other clusters'. None is if the store doesn't list this one, since any may be its next.
+func (c *RestoreAll) clustersBeside(ctx context.Context, cluster string) map[string]bool {
+	var list timelinePage
+	if c.call(ctx, client.Operator+"ListTimelines", object{}, &list) != nil { // another's damage must not stop a restore that needs no answer
+		return nil
+	}
+	listed := map[string]bool{}
+	for _, past := range list.Clusters {
+		listed[past.Cluster] = true
+	}
+	if !listed[cluster] {
+		return nil
+	}
+	delete(listed, cluster)
+	return listed
+}
+
+// mayHoldAny goes by names, since a table may have been made again after its history ended.
+func (c *RestoreAll) mayHoldAny(ctx context.Context, set backupSet, tables []timeline) bool {
+	contents, err := c.describeSet(ctx, set.ID)
+	saved := map[string]bool{}
+	for _, member := range contents.saved {
+		saved[member.TableName] = true
+	}
+	return err != nil || slices.ContainsFunc(tables, func(t timeline) bool { return saved[t.TableName] })
 }
 
 // latestSpreadS is how far apart two tables' latest times may be, for "latest" to take the earlier.
