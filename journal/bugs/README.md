@@ -31,7 +31,7 @@ The scripts that tests run are in [`e2e/scripts`](../../e2e/scripts). `539f7ade`
 | [D1130](d1130-a-batch-is-throttled-on-a-deleted-tables-word.md) | a batch was throttled, though an earlier attempt had stored one of its items | fixed |
 | [D1131](d1131-a-throttled-write-is-stored-in-the-next-table.md) | a throttled write was stored in the next table of its name | fixed |
 | [D1132](d1132-a-mismatch-is-not-final.md) | a transaction that got a mismatch could commit later | fixed |
-| [D1133](d1133-an-early-signature-becomes-valid.md) | a write that was rejected for an early signature could be stored later | fixed |
+| [D1133](d1133-an-early-signature-becomes-valid.md) | a write that was rejected for an early signature can be stored later | **open** |
 | [D1134](d1134-a-throttled-write-after-127-attempts.md) | from an SDK's 128th attempt on, a throttled write could be stored | fixed |
 | [D1260](d1260-denials-that-end-early.md) | a merge or a storm could end a denial early | fixed |
 | [D700](d700-a-reader-skips-records.md) | a stream's reader can skip records without an error | fixed |

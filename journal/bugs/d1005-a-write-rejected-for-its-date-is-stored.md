@@ -18,7 +18,7 @@ The record must not note the ID's date, which can be a year ahead: once it was f
 
 A router rejects a signature that is dated over 15 minutes ahead, and a copy of it becomes valid in the same way. One that has expired says nothing of an earlier attempt that was in time.
 
-Both are now [obstacles](d96-rejected-after-an-effect.md): an SDK's retry that meets one is *unknown*, where it had been told that the write was rejected. A first attempt that is dated ahead is now [unknown too](d1133-an-early-signature-becomes-valid.md).
+Both are now [obstacles](d96-rejected-after-an-effect.md): an SDK's retry that meets one is *unknown*, where it had been told that the write was rejected. A first attempt that is dated ahead is [still open](d1133-an-early-signature-becomes-valid.md).
 
 **The limit.** The copy of a first attempt can still be stored when its date comes. It then has the same bytes as a new write from a right clock, so only a record could stop it, and that would have to last for as long as the clock was ahead, which has no bound. These options were only reasoned:
 

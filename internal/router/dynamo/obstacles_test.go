@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
 )
 
 func sdkAttempt(count string) []string {
@@ -172,6 +174,22 @@ func TestABatchIsNotThrottledOnTheWordOfADeletedTable(t *testing.T) {
 			})
 			c.want(d.call("BatchWriteItem", twoTables, sdkAttempt("2")...))
 		})
+	}
+}
+
+func TestAWriteThatWasRejectedForAnEarlySignatureIsNeverStored(t *testing.T) {
+	if knownbug.Fails(t, "D1133", `a copy of the rejected write was stored`) {
+		return
+	}
+	d := openDoor(t)
+	var signed http.Header
+	d.skew, d.alter = time.Hour, func(r *http.Request) { signed = r.Header.Clone() }
+	d.call("PutItem", putAnn, sdkAttempt("1")...).fails(400, "InvalidSignatureException", "not yet current")
+
+	d.date.Hear(clock.Now(), clock.Now(), time.Now().Add(time.Hour).UnixMilli(), 0) // an hour passes
+	d.alter = func(r *http.Request) { r.Header = signed }
+	if d.call("PutItem", putAnn).status == http.StatusOK {
+		t.Error("a copy of the rejected write was stored")
 	}
 }
 
