@@ -78,8 +78,9 @@ type clockStory struct {
 	*Shipper
 	first  int64    // second
 	stamps []uint64 // of each second's write
-	// Restores up to this second may be off, while nothing has shown that most clocks are wrong.
+	// Restores up to this second may be off, while nothing has shown that most clocks are wrong, but only by their error and 4 s.
 	unknowable int64
+	wrongBy    time.Duration
 }
 
 func (s *clockStory) clocks(f func(*clocks.World)) { s.agent.clocks.with(f) }
@@ -98,6 +99,7 @@ func (s *clockStory) setWalls(wrongBy time.Duration, nodes ...int) {
 // reboot has every machine start with such a clock. No write comes until the nodes have the cluster's.
 func (s *clockStory) reboot(wrongBy time.Duration) {
 	s.setWalls(wrongBy)
+	s.wrongBy = wrongBy
 	s.clocks(func(w *clocks.World) { w.PowerCut(0) })
 	s.idle(5)
 }
@@ -132,17 +134,24 @@ func (s *clockStory) table() *wire.ShippedTable {
 	return own.byName["players"][0]
 }
 
-// checkOffers judges every second that has passed, and that can be restored. It allows no error.
+// checkOffers judges every second that has passed, and that can be restored. It allows no error unless the second is unknowable.
 func (s *clockStory) checkOffers() {
 	if !s.clock().Known {
 		return
 	}
 	check := s.awaitClock(s.Context())
 	for _, w := range shipped.Windows(s.table()) {
-		for second := max(w.From, s.first+1, s.unknowable+1); second <= w.To && second-s.first < int64(len(s.stamps)); second++ {
+		for second := max(w.From, s.first+1); second <= w.To && second-s.first < int64(len(s.stamps)); second++ {
 			at, cutUs := second-s.first, uint64(second+w.LeadS)*1e6
-			if (s.stamps[at-1] > cutUs || s.stamps[at] <= cutUs && s.stamps[at] != s.stamps[at-1]) && check(second) == nil {
-				s.Fatalf("after %d s, a restore to second %d ends at %d, and not between %d and %d", len(s.stamps), at, cutUs, s.stamps[at-1], s.stamps[at])
+			held, left := at-1, at // the last write that it must hold, and the first that it must not
+			if second <= s.unknowable {
+				slack := int64(s.wrongBy.Abs()/time.Second) + 4
+				held, left = held-slack, left+slack
+			}
+			lacks := held >= 0 && s.stamps[held] > cutUs
+			exceeds := left < int64(len(s.stamps)) && s.stamps[left] <= cutUs && s.stamps[left] != s.stamps[left-1]
+			if (lacks || exceeds) && check(second) == nil {
+				s.Fatalf("after %d s, a restore to second %d ends at %d, and not between the writes of seconds %d and %d", len(s.stamps), at, cutUs, held, left)
 			}
 		}
 	}
@@ -269,7 +278,7 @@ func TestNoSecondIsOfferedThatALeaderDatedByAnOldSetting(t *testing.T) {
 			before := s.pass(62*minute) - 30
 			s.clocks(func(w *clocks.World) { w.Sleep(20*time.Second, append([]*clocks.Machine{w.Control}, w.Nodes...)...) })
 			s.idle(20)
-			s.unknowable = time.Now().Unix() + 10
+			s.unknowable, s.wrongBy = time.Now().Unix()+10, 20*time.Second
 			s.pass(20 * time.Second)
 			s.clocks(func(w *clocks.World) { w.Nodes[0].Cut = true })
 			s.trust()
@@ -299,6 +308,29 @@ func TestAWindowThatEndsWhileTheClockIsAheadKeepsNoFalseEnd(t *testing.T) {
 			end := s.pass(12 * minute)
 			s.want(true, before)
 			s.want(false, s.first+6*60, end-12*60, end-8*60, end-5*60)
+		})
+	})
+}
+
+func TestAWindowKeepsNoFalseEndThoughClocksArePutRightWhileControlIsDown(t *testing.T) {
+	tellClockStory(t, "10m", func(s *clockStory) {
+		var before int64
+		s.elect(func() {
+			before = s.pass(5*minute) - 30
+			s.unknowable = before + 3600
+			s.reboot(10 * minute)
+			s.pass(2 * minute)
+			s.turnOff()
+			s.pass(2 * minute)
+		})
+		s.setWalls(0)
+		s.pass(3 * minute)
+		s.elect(func() {
+			s.pass(10 * time.Second)
+			s.trust()
+			end := s.pass(12 * minute)
+			s.want(true, before)
+			s.want(false, s.first+6*60, end-12*60, end-11*60, end-8*60, end-5*60)
 		})
 	})
 }

@@ -21,7 +21,8 @@ type World struct {
 	InUse   bool                 // the cluster has a table
 	Rough   bool                 // some messages take long
 
-	rand *rand.Rand
+	rand    *rand.Rand
+	resumes time.Time // when control's pause ends
 }
 
 // A Machine has two clocks, and a node unless it is control's.
@@ -104,6 +105,9 @@ func (w *World) Sleep(d time.Duration, machines ...*Machine) {
 	}
 }
 
+// PauseControl stops its process from now on. Its clocks run on, and votes lie unread until it resumes.
+func (w *World) PauseControl(d time.Duration) { w.resumes = w.Now.Add(d) }
+
 // Run lets time pass.
 func (w *World) Run(d time.Duration) {
 	for end := w.Now.Add(d); ; {
@@ -160,6 +164,8 @@ func (m *Machine) step() {
 		m.vote, m.next = m.own.Vote(m.asked), w.Now.Add(w.delay())
 	case w.Keeper == nil || w.Control.asleep || m.Cut:
 		m.vote, m.next = nil, w.Now.Add(time.Second)
+	case w.Now.Before(w.resumes):
+		m.next = w.resumes
 	default:
 		w.Keeper.Expect(w.Control.uptime, len(w.Nodes), w.InUse)
 		m.answer, m.vote, m.next = w.Keeper.Hear(w.Control.uptime, m.name, m.vote, 0), nil, w.Now.Add(w.delay())

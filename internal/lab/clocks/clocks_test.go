@@ -114,6 +114,18 @@ func TestWithRightClocksEveryDateIsExactWhateverFails(t *testing.T) {
 	})
 }
 
+func TestVotesThatLieUnreadAgainAndAgainNeitherSlowNorDisputeTheClock(t *testing.T) {
+	eachSeed(t, 21, func(t trial) {
+		t.watch(10*second, 0, exact)
+		for range 30 {
+			t.PauseControl(3900 * time.Millisecond)
+			t.watch(4*second, 0, exact)
+		}
+		t.watch(10*second, 0, exact)
+		t.wantAll(0, exact, false)
+	})
+}
+
 func TestNoWallClockMovesATimestamp(t *testing.T) {
 	eachSeed(t, 200, func(t trial) {
 		t.Run(6 * second)
