@@ -15,3 +15,9 @@ func TestNodesWithManyReplicasElectLeadersAfterARestart(t *testing.T) {
 func TestARestoreThatDoesNotFitLeavesRoomForOtherTablesWrites(t *testing.T) {
 	replay(t, "limits/restore_fills_the_disks.py")
 }
+
+func TestARestoredTablesIndexesLeaveRoomForOtherTablesWrites(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H1510", shown) {
+		play(t, "limits/restore_fills_the_disks.py", "--indexes")
+	}
+}

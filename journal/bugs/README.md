@@ -616,6 +616,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H1027](h1027-full-disks-stop-a-stream.md) | on disks that are quite full, a stream can't be read, and is said to be read too fast | open |
 | [H1322](h1322-a-cut-off-zones-router-stays-ready.md) | a router in a zone that is cut off serves nothing, and stays ready | open |
 | [H1101](h1101-a-restore-fills-the-disks.md) | a restore that doesn't fit fills the disks, and other tables' writes are refused | fixed |
+| [H1510](h1510-a-restores-indexes-fill-the-disks.md) | a restored table's global indexes fill the disks, and other tables' writes are refused | open |
 | [H1380](h1380-the-consoles-faults.md) | the console hides long names, leaves out reasons, and shows a few wrong figures | open |
 | [H1520](h1520-weighing-the-store-is-a-data-race.md) | weighing the store was a data race, which ended a node under the race detector | fixed |
 **Found in 0.5: cutovers and standbys**

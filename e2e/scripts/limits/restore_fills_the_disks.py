@@ -1,9 +1,12 @@
 """Three nodes' disks are about half full, and a backup is restored beside its live table. A small, unrelated table must go on taking writes.
+With --indexes the table has three global indexes, and its items alone would fit.
 --control gives the nodes disks about twice as large. The disks take 2 to 3 GB of memory."""
 import base64
-from rig.cluster import *
+import sys
+from rig.machines import *
 
-MIB = 1300 if CONTROL else 700
+INDEXES = "--indexes" in sys.argv
+MIB = (900 if CONTROL else 500) if INDEXES else (1300 if CONTROL else 700)
 
 
 class Small(Cluster):
@@ -23,9 +26,13 @@ class Small(Cluster):
 
 def test():
     c = Small(nflags=["--reserve", "64"])
-    c.create("matches", budget=0, tags={"heatsink:partitions": "8"})
+    indexes = dict(attrs=["g"], GlobalSecondaryIndexes=[gsi(name, "g", budget=0) for name in ("one", "two", "three")]) if INDEXES else {}
+    c.create("matches", budget=0, tags={"heatsink:partitions": "8"}, **indexes)
     c.create("sessions", budget=0)
-    pmap(lambda i: c.call("PutItem", TableName="matches", Item=dict(pk=S(i), b={"B": base64.b64encode(os.urandom(100000)).decode()})), range(3500), 4)
+
+    def item(i): return dict(pk=S(i), b={"B": base64.b64encode(os.urandom(100000)).decode()}, **(dict(g=S(i)) if INDEXES else {}))
+
+    pmap(lambda i: c.call("PutItem", TableName="matches", Item=item(i)), range(500 if INDEXES else 3500), 4)
     arn = c.backup("matches")
     time.sleep(5)
 
