@@ -43,9 +43,10 @@ func (l *line) pilesUp(now, lasting time.Duration) bool {
 }
 
 // holdsBack reports whether more than a few calls wait that a wider window might serve. If many routers say so, their node has them all try one.
+// A surge on a full link loses few packets once it is held back, so any sign of one rules that out.
 func (w *window) holdsBack(now time.Duration) bool {
 	l := &w.lines[wire.Line_ORDINARY]
-	return (l.stands || l.length() > standingRoom) && !w.hotKeysWait(now)
+	return (l.stands || l.length() > standingRoom) && w.waiting() == l.calls.Len() && (w.surgeUntil == 0 || now >= w.surgeUntil+surgeFoundIn)
 }
 
 // hotKeysWait reports whether some do, or are being refused. They would fill a wider window, and with it the link.
