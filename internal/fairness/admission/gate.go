@@ -49,6 +49,8 @@ type Config struct {
 	// Pledge puts one in a partition's log, and calls logged if that takes effect. It is called only from Tick.
 	// Without it, no request is admitted that needs one.
 	Pledge func(table, partition uint64, pledge *wire.Pledge, logged func())
+	// Ban asks for bans in a partition, at each review for as long as they are wanted. It is called only from Tick, and may be nil.
+	Ban func(table, partition uint64, wishes []*heat.BanWish)
 }
 
 // A Ledger is told of each stretch of time for which a range's slice is minted.

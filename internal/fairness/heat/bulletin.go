@@ -16,6 +16,8 @@ const bulletinSize = 4096
 // however many routers there are; each router's stream keeps its own place.
 // It is safe for concurrent use, and the zero Bulletin is empty.
 type Bulletin struct {
+	Bans BanBoard
+
 	count atomic.Uint64 // hints ever posted
 
 	mu   sync.Mutex

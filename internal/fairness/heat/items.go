@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
 )
 
 const (
@@ -19,14 +18,6 @@ const (
 	// Beyond that the key's flood is spread over them, and has to be shed too.
 	sparedShare = 0.75
 )
-
-// itemOf tells a key's items apart. It is zero for a Query, and on a table with no sort key.
-func itemOf(key item.Key) uint64 {
-	if len(key) == 0 || len(key.Partition()) == len(key) {
-		return 0
-	}
-	return xxhash.Sum64(key)
-}
 
 // items finds the hottest items of one key, so that they can pay first: a leaderboard's header may be flooded while its entries are not.
 // It is Misra and Gries's summary, so a count is never too high, and no quiet item is taken for hot. The counts fade as the key's do.
@@ -154,7 +145,7 @@ func (k *Key) countItem(o Offer) {
 	if len(o.Key) == 0 || k.items == nil && !k.announced && k.requests <= burstRequests/2 {
 		return
 	}
-	id := itemOf(o.Key)
+	id := wire.ItemOf(o.Key)
 	if k.items == nil && id != 0 {
 		k.items = &items{hotShare: 1.0 / fewItems, room: fewItems}
 	}
@@ -207,5 +198,5 @@ func (s *Shedder) ShedsByItem(now time.Duration, table, hash uint64) bool {
 }
 
 func (p posted) spares(key item.Key) bool {
-	return len(p.hint.Items) > 0 && !slices.Contains(p.hint.Items, itemOf(key))
+	return len(p.hint.Items) > 0 && !slices.Contains(p.hint.Items, wire.ItemOf(key))
 }

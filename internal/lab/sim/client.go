@@ -273,11 +273,7 @@ func (c *clients) begin(o *operation, to *host) *try {
 
 func (c *clients) tryThrough(o *operation, r *router) {
 	t := c.begin(o, r.host)
-	if r.sheds(o.table, o.wire.Hash, o.wire.Key, o.Kind.Writes()) {
-		caller{router: r}.shed(o.table, o.wire.CloneVT(), t.hear)
-	} else {
-		caller{router: r}.send(o.table, o.wire.CloneVT(), t.hear)
-	}
+	ways[r.fate(o.table, o.wire)](caller{router: r}, o.table, o.wire.CloneVT(), t.hear)
 }
 
 func (c *clients) tryAt(o *operation, m *machine) {

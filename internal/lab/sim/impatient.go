@@ -45,11 +45,7 @@ func (c *clients) tryImpatiently(o *operation, r *router) {
 			if proxied {
 				req.UnreadMs = uint32((w.now - arrived) / ms)
 			}
-			if r.sheds(o.table, req.Hash, req.Key, true) {
-				client.shed(o.table, req, t.hear)
-			} else {
-				client.send(o.table, req, t.hear)
-			}
+			ways[r.fate(o.table, req)](client, o.table, req, t.hear)
 		})
 	}
 	if req.Attempt > 0 && w.oneIn(10) {

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/intake"
@@ -95,10 +94,22 @@ func (r *router) setAlarm() {
 	})
 }
 
-// sheds is asked once for each request, before send.
-func (r *router) sheds(t *table, hash uint64, key item.Key, write bool) bool {
-	return r.shedder.Shed(r.now(), t.id, hash, key, write)
+// fate is asked once for each request, as it arrives.
+func (r *router) fate(t *table, req *wire.Request) heat.Fate {
+	if req.Bannable() && r.shedder.HasBans(r.now(), t.id, req.Hash) {
+		fate := r.shedder.ShedWrite(r.now(), req)
+		if fate == heat.Denied {
+			r.w.counts["banned"]++
+		}
+		return fate
+	} else if r.shedder.Shed(r.now(), t.id, req.Hash, req.Key, req.Kind == wire.Request_WRITE) {
+		return heat.Doubted
+	}
+	return heat.Sent
 }
+
+// ways are those in which a router deals with a request, by its fate.
+var ways = [...]func(caller, *table, *wire.Request, func(*wire.Reply)){heat.Sent: caller.send, heat.Doubted: caller.shed, heat.Denied: caller.throttle}
 
 // A caller is a router as one client has it.
 type caller struct {
@@ -132,10 +143,12 @@ func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answ
 	r.setAlarm()
 }
 
+func (caller) throttle(_ *table, _ *wire.Request, answer func(*wire.Reply)) { answer(routing.Shed()) }
+
 // shed refuses a request as package dynamo does: at once, unless it is a write that has an ID.
 func (r caller) shed(t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if !req.MayRepeat {
-		answer(routing.Shed())
+		r.throttle(t, req, answer)
 		return
 	}
 	deadline := r.now() + requestTimeout
@@ -185,6 +198,7 @@ type stream struct {
 	inquirer intake.Inquirer
 	ranks    heat.Allowance
 	cursor   uint64 // in its hints
+	bans     heat.BanFeed
 }
 
 func (r *router) Dial(state *routing.Stream) routing.Outbox {
@@ -295,6 +309,7 @@ func (s *stream) takeRequests(batch *wire.RequestBatch) {
 	s.ranks.Earn(p.now(), batch)
 	p.witnesses.Hear(p.now(), &s.witness, batch)
 	p.ration.Hear(p.now(), &s.inquirer, batch)
+	s.bans.Hear(p.now(), batch)
 	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
 	if batch.Ping && !p.tracker.Stuck() {
 		s.replies.Wake()
@@ -330,6 +345,7 @@ func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Dura
 		p.witnesses.Tell(batch)
 		p.ration.Tell(batch)
 		batch.Hints = s.ranks.Spend(p.hints.Since(p.now(), &s.cursor))
+		batch.Bans = s.bans.Take(p.now(), &p.hints.Bans)
 	}
 	p.sent(batch.SizeVT())
 	return write{bytes: frameBytes + batch.SizeVT(), lose: s.fail, arrive: func() {

@@ -24,6 +24,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	joinHistories(left, right)
 	joinDedup(left, right)
 	joinDenials(left, right)
+	joinBans(left, right)
 	joinCuts(w, left, right)
 	joinComparisons(left, right)
 	if right.Transactions != nil {

@@ -86,6 +86,7 @@ func ListWrites(st *wire.PartitionState) Listing {
 		}
 	}
 	l.denials = listDenials(st, l.writes)
+	listBans(st, l.writes)
 	return l
 }
 

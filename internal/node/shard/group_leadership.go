@@ -54,6 +54,7 @@ type leadership struct {
 	replays    replays
 	proofs     proofs // for inquiries
 	denials    denialLog
+	bans       bans
 	dater      dater
 
 	// For transactions:
@@ -93,7 +94,7 @@ type pendingRead struct {
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, inherited: horizon{at: g.s.now}}
 	l.writes.l, l.sweep.l, l.impatience.l, l.room.l, l.comparer.l, l.ticker.l, l.dater.l = l, l, l, l, l, l, l
-	l.feeding.l, l.entries.l, l.locks.l, l.settler.l, l.cutter.l = l, l, l, l, l
+	l.feeding.l, l.entries.l, l.locks.l, l.settler.l, l.cutter.l, l.bans.l = l, l, l, l, l, l
 	return l
 }
 

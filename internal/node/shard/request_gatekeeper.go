@@ -53,6 +53,12 @@ func (k gatekeeper) pledge(table, partition uint64, pledge *wire.Pledge, logged 
 	}
 }
 
+func (k gatekeeper) ban(table, partition uint64, wishes []*heat.BanWish) {
+	if g := k.s.tables.group(table, partition); g.leads() {
+		g.lead.bans.renew(wishes)
+	}
+}
+
 func (k gatekeeper) Split(table, partition uint64, plan split.Plan) {
 	if g := k.s.tables.group(table, partition); g.leads() {
 		_ = g.lead.split(plan, nil) // the gate asks again

@@ -90,6 +90,7 @@ func (s *server) begin(c *call) {
 		s.overdue.watch(c)
 		if g.leads() && !req.Step.Finishes() {
 			c.standing = s.unseen.judge(c, g.lead.inherited.at)
+			g.table.slowClocks.note(s, g, c)
 		}
 	}
 	if g != nil {
@@ -177,8 +178,8 @@ func (s *server) check(g *group, c *call) {
 		s.probeForID(g, c)
 	case c.req.Step.Is(wire.Step_RESERVE) && emptiesCeiling(c.req, g.replica.State().Settings.Ceiling): // its prepares could outlast a reservation
 		g.lead.reservations.keep(s, c)
-	// A write in doubt must learn its result even if its key is being refused. So must one whose first attempt would have emptied the ceiling.
-	case c.req.Kind == wire.Request_WRITE && (c.req.Retry || emptiesCeiling(c.req, g.replica.State().Settings.Ceiling)):
+	// A write in doubt must learn its result even if its key is being refused. So must one whose first attempt would have emptied the ceiling, or that is banned.
+	case c.req.Kind == wire.Request_WRITE && (c.req.Retry || emptiesCeiling(c.req, g.replica.State().Settings.Ceiling) || g.lead.bans.judge(c).stopped):
 		s.recall(g, c)
 	default:
 		c.moveTo(checked)
@@ -188,7 +189,9 @@ func (s *server) check(g *group, c *call) {
 
 // admit has a call pay, unless it would be refused afterwards anyway.
 func (s *server) admit(g *group, c *call) {
-	if c.standing == superseded {
+	if g.lead.bans.turnsAway(c) {
+		return
+	} else if c.standing == superseded {
 		s.refuse(c, wire.Refusal_BUSY, busyRetry)
 		return
 	} else if c.standing == tied {
@@ -248,6 +251,9 @@ func (s *server) carryOut(g *group, c *call) {
 
 // write puts a call in its item's queue. From there a job evaluates it, and the group's next turn proposes it (request_writejob.go).
 func (s *server) write(g *group, c *call) {
+	if g.lead.bans.turnsAway(c) { // one may have been made while it waited
+		return
+	}
 	s.unseen.referToRecord(c, g)
 	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
 	s.overdue.watch(c)

@@ -259,10 +259,10 @@ func (j *writeJob) discard() {
 }
 
 // redo has the job's calls evaluated again, and reports true, if a sweep may have deleted
-// an item that it started from, or if one of them has had its reply meanwhile.
+// an item that it started from, or if one of them has had its reply or been banned meanwhile.
 func (j *writeJob) redo() bool {
-	told := func(c *call) bool { return c.told }
-	if !slices.ContainsFunc(j.items, func(it itemWrites) bool { return it.queue.overtaken || slices.ContainsFunc(it.calls, told) }) {
+	ended := func(c *call) bool { return c.told || j.l.open() && j.l.bans.judge(c).stopped }
+	if !slices.ContainsFunc(j.items, func(it itemWrites) bool { return it.queue.overtaken || slices.ContainsFunc(it.calls, ended) }) {
 		return false
 	}
 	j.putBack()

@@ -169,7 +169,7 @@ func (w *writeQueues) inLog() (names [][16]byte) {
 // mayLog reports whether the call is still this leader's to log.
 func (w *writeQueues) mayLog(c *call) bool {
 	l := w.l
-	return l.g.lead == l && !l.stranded && l.open() && l.g.held.Contains(c.req.Hash) && !c.expired(l.s.now)
+	return l.g.lead == l && !l.stranded && l.open() && l.g.held.Contains(c.req.Hash) && !c.expired(l.s.now) && !l.bans.judge(c).stopped
 }
 
 // evaluate makes a job of the first writes.

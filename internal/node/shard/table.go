@@ -43,6 +43,8 @@ type table struct {
 	traffic   traffic
 	shared    SharedStats
 
+	slowClocks slowClocks
+
 	watched    bool // it is in the collector's queue
 	tombstones int  // as of its last turn there
 }

@@ -13,6 +13,7 @@ import (
 // metrics carry no label for table, partition or node: there are too many of each.
 type metrics struct {
 	shed    prometheus.Counter
+	banned  prometheus.Counter
 	streams prometheus.Gauge
 }
 
@@ -55,6 +56,7 @@ func newMetrics(registry prometheus.Registerer, d *Dispatcher) metrics {
 		func() float64 { return float64(d.answerer.light.Len() + d.answerer.heavy.Len()) })
 	return metrics{
 		shed:    factory.NewCounter(prometheus.CounterOpts(opts("shed_total", "Requests for hot keys refused here, on their leaders' word."))),
+		banned:  factory.NewCounter(prometheus.CounterOpts(opts("banned_total", "Shed writes that a ban covered, so that their leaders weren't asked."))),
 		streams: factory.NewGauge(prometheus.GaugeOpts(opts("node_streams", "Open streams to storage nodes."))),
 	}
 }

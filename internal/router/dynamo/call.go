@@ -47,7 +47,8 @@ type call struct {
 	charged  int             // the bytes of its body, once they count against the caller
 	signedMs int64           // the signature's date
 	screened bool
-	seen     bool // its leader knows of an earlier attempt
+	drawnID  []byte // if its client gave it none
+	seen     bool   // its leader knows of an earlier attempt
 	gone     []tableGone
 
 	// Of a write of many items, for noeffect.go.

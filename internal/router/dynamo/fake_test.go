@@ -56,6 +56,7 @@ type fakeCluster struct {
 }
 
 type fakeTable struct {
+	denies func(*wire.Request) bool // nil if it has no bans
 	*fakeCluster
 	meta       *wire.Table
 	earlier    *wire.EarlierWrites
@@ -172,6 +173,12 @@ func (t *fakeTable) Shed(hash uint64, _ item.Key, _ bool) (reply *wire.Reply) {
 	})
 	return reply
 }
+
+func (t *fakeTable) ShedWrite(write *wire.Request) (*wire.Reply, bool) {
+	return t.Shed(write.Hash, write.Key, true), t.denies(write)
+}
+
+func (t *fakeTable) HasBans(uint64) bool { return t.denies != nil }
 
 func (*fakeTable) MayShed() bool { return true }
 

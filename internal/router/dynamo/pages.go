@@ -87,7 +87,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return c.misfit(&c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
-		if c.askToShed(p.cursor.Hash, nil, false) {
+		if noteShed(c, c.table.Shed(p.cursor.Hash, nil, false), p.cursor.Hash, nil, false) {
 			return &c.shed
 		}
 	}

@@ -125,6 +125,7 @@ func newCall(r *Router, t *Table, req *wire.Request, deadline time.Duration, gon
 	now := r.now
 	req.Table = t.id
 	rank := r.shedder.Stamp(now, req)
+	r.shedder.StampBanned(now, req)
 	c := &call{table: t, req: req, rank: rank, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer, gone: gone}
 	c.arrived = now - c.unread - time.Duration(req.QueuedMs)*time.Millisecond
 	c.outcome.write, req.Stale = req.Kind == wire.Request_WRITE && !req.Step.Is(wire.Step_RESERVE), c.unread > longestFailover

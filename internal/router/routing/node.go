@@ -414,7 +414,7 @@ func (r *Router) end(s *Stream) {
 	r.release(s.node)
 }
 
-// Receive takes a batch from a node. The caller may first give its hints to the shedder, which needs no lock, and remove them.
+// Receive takes a batch from a node. The caller may first give its hints and bans to the shedder, which needs no lock, and remove them.
 func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	n := s.node
 	if n.stream != s {
@@ -433,6 +433,7 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 		n.link.Time(now, now-time.Duration(batch.EchoNs+batch.HeldNs))
 	}
 	r.shedder.Hear(now, batch.Hints) // before the replies, whose clients may be back at once
+	r.shedder.HearBans(now, batch.Bans)
 	for _, reply := range batch.Replies {
 		c := s.take(reply.Id)
 		if c == nil {

@@ -9,4 +9,4 @@ PATH="$PATH:$(go env GOPATH)/bin"
 protoc --go_out=paths=source_relative:. --go-grpc_out=paths=source_relative:. \
   --go-vtproto_out=paths=source_relative,features=marshal+unmarshal+size+clone+equal:. ./*.proto
 # A log's commands and a read's result can also be decoded in place, which spares each replica or router a copy of every item.
-protoc --go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal:. partition.proto index.proto transaction.proto cut.proto comparison.proto item.proto history.proto shipping.proto
+protoc --go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal:. partition.proto ban.proto index.proto transaction.proto cut.proto comparison.proto item.proto history.proto shipping.proto

@@ -71,6 +71,9 @@ const (
 	// Tokens.
 	FinalMismatches Level = 6 // a bar can stop one transaction under a token, and spare the others
 
+	// Throttles.
+	Bans Level = 6 // a leader denies a hot item's writes ahead of time, and routers throttle those unasked
+
 	// Disputes.
 	DisputedEntries Level = 6 // a global index marks the entries of a disputed item
 
@@ -182,6 +185,9 @@ var introduced = map[Level][]string{
 
 		// The ration of inquiries, which needs no gate: nothing of it is stored, and release 0.5 does without.
 		"ReplyBatch.inquiry_gap_ns", "Request.last_attempt", "Reply.rationed",
+
+		// Throttles. A plea follows a ban, and so needs no gate of its own.
+		"PartitionState.bans", "Command.bans", "ReplyBatch.bans", "Request.pleads",
 
 		// Routers' reports, which need no gate: nothing of them is stored, and release 0.5 does without.
 		"MemberReport.cut_off", "MemberReport.unanswered", "MemberReport.unanswered_ms",

@@ -1,0 +1,64 @@
+package heat
+
+import (
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A ban lets routers throttle writes without a question to their leader (node/shard/retry_doc.go). It is asked for only
+// where routers have been told to shed, and for the same share and items. So it never covers a bystander.
+const (
+	// Below leastBanned, a ban would save few questions.
+	leastBanned = 0.25
+	// A key with more hot items than maxBannedItems gets no bans.
+	maxBannedItems = 8
+	// writtenWithin outlasts the gaps of the trickle that routers let through.
+	writtenWithin = 3 * time.Second
+
+	// SlowClock is how far behind a client's dates may be, and still let it write within 10 s of a surge's end.
+	SlowClock = 5 * time.Second
+)
+
+// A BanWish asks for a share of an item's writes to be banned.
+type BanWish struct {
+	Hash, Item uint64
+	Share      float64
+	SignedS    int64 // the date of the key's latest write
+
+	key *Key
+}
+
+// Closed takes the share that bans stop just now. While that is more than is wished, the key's lack of refusals says nothing of its room.
+func (w *BanWish) Closed(share float64) {
+	w.key.flows[Write].held = w.key.flows[Write].held || wire.FirstLotOf(share)+1 < wire.FirstLotOf(w.Share)
+}
+
+// written is what a key knows of its latest write that a ban could have stopped.
+type written struct {
+	at      time.Duration
+	signedS int64
+	sorted  bool
+}
+
+// NoteWrite takes a request of the key's, which may be nil.
+func (k *Key) NoteWrite(now time.Duration, req *wire.Request) {
+	if k != nil && req.Bannable() && req.SignedMs != 0 {
+		k.written = written{now, req.SignedMs / 1000, wire.ItemOf(req.Key) != 0}
+	}
+}
+
+// BanWishes follows Hint.
+func (k *Key) BanWishes(now time.Duration) (wishes []*BanWish) {
+	items := k.told.items
+	if k.told.aimedWrites < leastBanned || k.written.signedS == 0 || now-k.written.at > writtenWithin || len(items) > maxBannedItems {
+		return nil
+	}
+	if !k.written.sorted {
+		items = []uint64{0}
+	}
+	for _, item := range items {
+		wishes = append(wishes, &BanWish{k.Hash, item, min(k.told.aimedWrites, maxShare), k.written.signedS, k})
+	}
+	return wishes
+}
