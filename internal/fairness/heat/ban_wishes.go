@@ -24,14 +24,17 @@ const (
 type BanWish struct {
 	Hash, Item uint64
 	Share      float64
-	SignedS    int64 // the date of the key's latest write
+	SignedS    int64   // the date of the key's latest write
+	Closed     float64 // the answer: the share that bans stop just now
 
 	key *Key
 }
 
-// Closed takes the share that bans stop just now. While that is more than is wished, the key's lack of refusals says nothing of its room.
-func (w *BanWish) Closed(share float64) {
-	w.key.flows[Write].held = w.key.flows[Write].held || wire.FirstLotOf(share)+1 < wire.FirstLotOf(w.Share)
+// Answered follows that. While more is closed than is wished, the key's lack of refusals says nothing of its room.
+func (w *BanWish) Answered() {
+	if wire.FirstLotOf(w.Closed)+1 < wire.FirstLotOf(w.Share) {
+		w.key.flows[Write].held = true
+	}
 }
 
 // written is what a key knows of its latest write that a ban could have stopped.
@@ -58,7 +61,7 @@ func (k *Key) BanWishes(now time.Duration) (wishes []*BanWish) {
 		items = []uint64{0}
 	}
 	for _, item := range items {
-		wishes = append(wishes, &BanWish{k.Hash, item, min(k.told.aimedWrites, maxShare), k.written.signedS, k})
+		wishes = append(wishes, &BanWish{Hash: k.Hash, Item: item, Share: min(k.told.aimedWrites, maxShare), SignedS: k.written.signedS, key: k})
 	}
 	return wishes
 }

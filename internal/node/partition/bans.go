@@ -72,8 +72,18 @@ func addBans(st *wire.PartitionState, more *wire.Bans) {
 
 func endOf(b *wire.Ban) uint64 { return b.Terms[len(b.Terms)-1].UntilMs }
 
-// Outlived reports whether no router would any longer accept an attempt that the ban stops.
-func Outlived(b *wire.Ban, clockMs uint64) bool { return clockMs >= endOf(b)+denialLifeMs }
+// outlived reports whether no router would any longer accept an attempt that the ban stops.
+func outlived(b *wire.Ban, clockMs uint64) bool { return clockMs >= endOf(b)+denialLifeMs }
+
+// CountBans leaves out those that are only waiting to be dropped.
+func CountBans(st *wire.PartitionState, clockMs uint64) (n int) {
+	for _, b := range st.Bans.GetBans() {
+		if !outlived(b, clockMs) {
+			n++
+		}
+	}
+	return n
+}
 
 // keepBans drops those that are outlived, or another piece's.
 func keepBans(st *wire.PartitionState) {
@@ -81,7 +91,7 @@ func keepBans(st *wire.PartitionState) {
 	if bans == nil {
 		return
 	}
-	bans.Bans = slices.DeleteFunc(bans.Bans, func(b *wire.Ban) bool { return Outlived(b, st.ClockMs) || !st.Desc.Range().Contains(b.Hash) })
+	bans.Bans = slices.DeleteFunc(bans.Bans, func(b *wire.Ban) bool { return outlived(b, st.ClockMs) || !st.Desc.Range().Contains(b.Hash) })
 	bans.LatestMs = bans.WaryUntilMs
 	for _, b := range bans.Bans {
 		bans.LatestMs = max(bans.LatestMs, endOf(b))
@@ -97,7 +107,7 @@ func forgetOldBans(st *wire.PartitionState) {
 	}
 }
 
-// joinBans puts the right side's times on the left's clock.
+// joinBans puts the right side's times on the left's clock. The left must have the joined range.
 func joinBans(left, right *wire.PartitionState) {
 	theirs := right.Bans
 	if theirs == nil {

@@ -24,7 +24,6 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	joinHistories(left, right)
 	joinDedup(left, right)
 	joinDenials(left, right)
-	joinBans(left, right)
 	joinCuts(w, left, right)
 	joinComparisons(left, right)
 	if right.Transactions != nil {
@@ -41,6 +40,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
 	left.Indexes = wire.AddCounts(left.Indexes, right.Indexes)
 	inheritHoldings(left, held)
+	joinBans(left, right)
 	left.Level, left.FedEpoch = max(left.Level, right.Level), max(left.FedEpoch, right.FedEpoch)
 	left.SinceRestore = max(left.SinceRestore, right.SinceRestore)
 	left.Pledge = wire.JoinPledges(left.Pledge, right.Pledge)

@@ -7,6 +7,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/merge"
+	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -45,6 +46,8 @@ func (m *merger) begin(order *wire.MergeOrder) error {
 		return errors.New("the next partition has changed")
 	case !g.replica.AsLeader().Healthy():
 		return errors.New("one of the partition's replicas is down or behind")
+	case countBans(g)+countBans(next) > partition.MaxBans:
+		return errors.New("the partitions have lately had too many hot items between them")
 	}
 	if plan.Era = g.replica.State().Settings.History.GetEra(); plan.Era != next.replica.State().Settings.History.GetEra() {
 		return errors.New("the table's stream is changing")

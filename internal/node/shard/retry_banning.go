@@ -67,7 +67,7 @@ func (b *bans) renew(wishes []*heat.BanWish) {
 	}
 	st, clock := l.g.replica.State(), l.g.replica.AsLeader().Clock(now)
 	for _, w := range wishes {
-		w.Closed(wire.ShareFrom(partition.BanOn(st.Bans, w.Hash, w.Item).ClosedFrom(clock)))
+		w.Closed = wire.ShareFrom(partition.BanOn(st.Bans, w.Hash, w.Item).ClosedFrom(clock))
 	}
 	if b.proposed != nil || b.searching || !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL) || b.wary(clock) {
 		return
@@ -79,12 +79,7 @@ func (b *bans) renew(wishes []*heat.BanWish) {
 	wallMs := l.s.host.wallClock(st.Desc)
 	signed := (wallMs + banLead.Milliseconds()) / 1000
 	lastsMs := (signed+1)*1000 - wallMs
-	room := partition.MaxBans
-	for _, ban := range st.Bans.GetBans() {
-		if !partition.Outlived(ban, clock) {
-			room--
-		}
-	}
+	room := partition.MaxBans - partition.CountBans(st, clock)
 	cmd, steps := new(wire.Bans), []banStep(nil)
 	for _, w := range wishes {
 		ban := partition.BanOn(st.Bans, w.Hash, w.Item)
@@ -106,6 +101,10 @@ func (b *bans) renew(wishes []*heat.BanWish) {
 		slices.SortFunc(cmd.Bans, partition.CompareBans)
 		b.propose(cmd, steps)
 	}
+}
+
+func countBans(g *group) int {
+	return partition.CountBans(g.replica.State(), g.replica.State().ClockMs)
 }
 
 // wary reports whether no ban may be made. It logs that, since the next leader may not have met the slow clock yet.

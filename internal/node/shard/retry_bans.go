@@ -78,7 +78,9 @@ func (b *bans) turnsAway(c *call) bool {
 	case v.untilMs == 0:
 		return false
 	case v.stopped && b.onClock(s.now-banEcho) > int64(v.untilMs):
-		s.refuse(c, wire.Refusal_BUSY, barRetry)
+		reply := s.stats.refusal(wire.Refusal_BUSY, barRetry)
+		reply.BannedDate = true
+		s.reply(c, reply, 0)
 	case v.stopped:
 		if c.req.Pleads {
 			b.parole(c)

@@ -186,8 +186,8 @@ var introduced = map[Level][]string{
 		// The ration of inquiries, which needs no gate: nothing of it is stored, and release 0.5 does without.
 		"ReplyBatch.inquiry_gap_ns", "Request.last_attempt", "Reply.rationed",
 
-		// Throttles. A plea follows a ban, and so needs no gate of its own.
-		"PartitionState.bans", "Command.bans", "ReplyBatch.bans", "Request.pleads",
+		// Throttles. The last three follow a logged ban, and so need no gate of their own.
+		"PartitionState.bans", "Command.bans", "ReplyBatch.bans", "Request.pleads", "Reply.banned_date",
 
 		// Routers' reports, which need no gate: nothing of them is stored, and release 0.5 does without.
 		"MemberReport.cut_off", "MemberReport.unanswered", "MemberReport.unanswered_ms",
