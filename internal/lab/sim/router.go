@@ -99,7 +99,7 @@ func (r *router) fate(t *table, req *wire.Request) heat.Fate {
 	if req.Bannable() && r.shedder.HasBans(r.now(), t.id, req.Hash) {
 		fate := r.shedder.ShedWrite(r.now(), req)
 		if fate == heat.Denied {
-			r.w.counts["banned"]++
+			r.w.counts["throttled unasked"]++
 		}
 		return fate
 	} else if r.shedder.Shed(r.now(), t.id, req.Hash, req.Key, req.Kind == wire.Request_WRITE) {

@@ -78,7 +78,7 @@ func TestSeedsWithClientsThatHangUp(t *testing.T) {
 }
 
 func TestSeedsBehindAProxyThatHidesHangUps(t *testing.T) {
-	runSeeds(t, firstProxiedSeed+*first, *seeds/10, "hang-ups", "attempts held back")
+	runSeeds(t, firstProxiedSeed+*first, *seeds/10, "hang-ups", "attempts held back", "throttled unasked")
 }
 
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
