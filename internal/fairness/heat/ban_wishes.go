@@ -9,8 +9,8 @@ import (
 // A ban lets routers throttle writes without a question to their leader (node/shard/retry_doc.go). It is asked for only
 // where routers have been told to shed, and for the same share and items. So it never covers a bystander.
 const (
-	// Below leastBanned, a ban would save few questions.
-	leastBanned = 0.25
+	// A ban takes an entry in the log each second, and is slow to let go. It must cover leastBanned of the key's writes, and leastSaved of them a second.
+	leastBanned, leastSaved = 0.25, 10
 	// A key with more hot items than maxBannedItems gets no bans.
 	maxBannedItems = 8
 	// writtenWithin outlasts the gaps of the trickle that routers let through.
@@ -55,6 +55,9 @@ func (k *Key) NoteWrite(now time.Duration, req *wire.Request) {
 func (k *Key) BanWishes(now time.Duration) (wishes []*BanWish) {
 	items := k.told.items
 	if k.told.aimedWrites < leastBanned || k.written.signedS == 0 || now-k.written.at > writtenWithin || len(items) > maxBannedItems {
+		return nil
+	}
+	if k.told.share[Write]*k.flows[Write].demand*k.requests < leastSaved*k.asked {
 		return nil
 	}
 	if !k.written.sorted {

@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
@@ -218,6 +219,18 @@ func TestSlowClocksAreServedSoonAfterASurge(t *testing.T) {
 		write.Attempt = 2
 		st.wantServed(write)
 	})
+}
+
+func TestASlowClockThatComesAfterABanIsServedUnderItsOwnID(t *testing.T) {
+	if knownbug.Fails(t, "H1400", `banned_date`) {
+		return
+	}
+	st := newBanStage(t)
+	st.banFor(3*time.Second, 1)
+	st.run(2 * banEcho)
+	write := st.inUpperLots(1, true)
+	write.SignedMs -= 60_000
+	st.wantServed(write)
 }
 
 func TestAnItemWithTooManyResultsIsNotBannedForLong(t *testing.T) {

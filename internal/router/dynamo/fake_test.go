@@ -43,6 +43,7 @@ type fakeCluster struct {
 	tables map[string]*fakeTable
 
 	hot        map[uint64]bool                 // hashes to shed
+	denies     func(*wire.Request) bool        // nil if there are no bans
 	asked      int                             // whether to
 	intercept  func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
 	pageUnits  uint32
@@ -56,7 +57,6 @@ type fakeCluster struct {
 }
 
 type fakeTable struct {
-	denies func(*wire.Request) bool // nil if it has no bans
 	*fakeCluster
 	meta       *wire.Table
 	earlier    *wire.EarlierWrites
@@ -178,7 +178,10 @@ func (t *fakeTable) ShedWrite(write *wire.Request) (*wire.Reply, bool) {
 	return t.Shed(write.Hash, write.Key, true), t.denies(write)
 }
 
-func (t *fakeTable) HasBans(uint64) bool { return t.denies != nil }
+func (t *fakeTable) HasBans(uint64) (has bool) {
+	t.with(func() { has = t.denies != nil })
+	return has
+}
 
 func (*fakeTable) MayShed() bool { return true }
 

@@ -1,0 +1,29 @@
+//go:build !race
+
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Each router meets each hot key a few times a second, and hears from each node little more often than that.
+func TestAmongManyRoutersFewThrottlesNeedAQuestion(t *testing.T) {
+	t.Parallel()
+	r := Play(t, Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 6, Routers: 100, Ceiling: 500}, ReadBudget: 1000, WriteBudget: 600, Partitions: 6,
+		Traffic: Traffic{Duration: 15 * time.Second, Writes: 1, Hot: 4000, HotKeys: 12},
+	})
+	var throttled, served int
+	for _, o := range r.Outcomes {
+		if !o.Admitted {
+			throttled++
+		} else if o.At >= 5*time.Second {
+			served++
+		}
+	}
+	t.Log(throttled, served, r.Counts["request IDs inquired about"], r.Counts["throttled unasked"], r.Packets)
+	if asked := r.Counts["request IDs inquired about"]; asked > throttled/5 || served < 10*600*9/10 {
+		t.Errorf("%d of %d throttles were asked about, and %d writes were served in the last 10 s", asked, throttled, served)
+	}
+}
