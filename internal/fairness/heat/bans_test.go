@@ -109,19 +109,43 @@ func TestAStreamCarriesAListOnceAndItsTermsByTheRoutersClock(t *testing.T) {
 	}
 }
 
+// Clients that retry each call until it is stored stop coming once each has drawn a banned lot.
+func TestABanThatLeavesTheRoomUnusedIsNotWishedAgain(t *testing.T) {
+	const gap = time.Second / 4
+	for came, stuck := range map[int]bool{25: false, 0: true} {
+		k := &Key{Hash: 7, requests: 5000, asked: 5000, told: told{share: [Kinds]float64{Write: 0.9}, aimedWrites: 0.9}}
+		k.flows[Write].demand = 1000
+		write := &wire.Request{Kind: wire.Request_WRITE, SignedMs: 1000}
+		k.NoteWrite(0, write)
+		var wishes []*BanWish
+		for now := gap; now < 2*time.Second; now += gap {
+			if wishes = k.BanWishes(now, gap); wishes != nil {
+				wishes[0].Closed = 0.9
+				wishes[0].Answered()
+			}
+			for range came {
+				k.NoteWrite(now, write)
+			}
+		}
+		if (wishes == nil) != stuck {
+			t.Errorf("with %d writes in each review it wishes for %v", came, wishes)
+		}
+	}
+}
+
 func TestBansAreWishedOnlyForTheItemsThatAreShed(t *testing.T) {
 	header, entry := item.NewKey(item.String("board"), item.String("header")), item.NewKey(item.String("board"), item.String("entry"))
 	k := &Key{Hash: 7, requests: 5000, asked: 5000}
 	k.flows[Write].demand = 1000
 	k.NoteWrite(time.Second, &wire.Request{Kind: wire.Request_WRITE, Key: entry, SignedMs: 1000})
-	if k.told = (told{share: [Kinds]float64{Write: 0.9}, aimedWrites: 0.9}); k.BanWishes(time.Second) != nil {
+	if k.told = (told{share: [Kinds]float64{Write: 0.9}, aimedWrites: 0.9}); k.BanWishes(time.Second, time.Second/4) != nil {
 		t.Error("a flood over many items would ban the quiet ones too")
 	}
 	k.told.items = []uint64{wire.ItemOf(header)}
-	if w := k.BanWishes(time.Second); len(w) != 1 || w[0].Item != wire.ItemOf(header) || w[0].Share != 0.9 {
+	if w := k.BanWishes(time.Second, time.Second/4); len(w) != 1 || w[0].Item != wire.ItemOf(header) || w[0].Share != 0.9 {
 		t.Errorf("it wishes for %v", w)
 	}
-	if k.told.aimedWrites = 0; k.BanWishes(time.Second) != nil {
+	if k.told.aimedWrites = 0; k.BanWishes(time.Second, time.Second/4) != nil {
 		t.Error("a key that isn't shed would be banned")
 	}
 }

@@ -72,6 +72,14 @@ func addBans(st *wire.PartitionState, more *wire.Bans) {
 
 func endOf(b *wire.Ban) uint64 { return b.Terms[len(b.Terms)-1].UntilMs }
 
+// EndOfBans returns when the last term ends, or zero.
+func EndOfBans(st *wire.PartitionState) (endMs uint64) {
+	for _, b := range st.Bans.GetBans() {
+		endMs = max(endMs, endOf(b))
+	}
+	return endMs
+}
+
 // outlived reports whether no router would any longer accept an attempt that the ban stops.
 func outlived(b *wire.Ban, clockMs uint64) bool { return clockMs >= endOf(b)+denialLifeMs }
 
@@ -92,10 +100,7 @@ func keepBans(st *wire.PartitionState) {
 		return
 	}
 	bans.Bans = slices.DeleteFunc(bans.Bans, func(b *wire.Ban) bool { return outlived(b, st.ClockMs) || !st.Desc.Range().Contains(b.Hash) })
-	bans.LatestMs = bans.WaryUntilMs
-	for _, b := range bans.Bans {
-		bans.LatestMs = max(bans.LatestMs, endOf(b))
-	}
+	bans.LatestMs = max(bans.WaryUntilMs, EndOfBans(st))
 	if len(bans.Bans) == 0 && bans.WaryUntilMs <= st.ClockMs {
 		st.Bans = nil
 	}

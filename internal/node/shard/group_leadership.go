@@ -421,6 +421,7 @@ func (l *leadership) maintain() {
 	if st.Settings.Deleted {
 		return
 	}
+	l.bans.logEnd()
 	if plan := split.ForCapacity(st.Desc, st.Settings, st.Bytes); len(plan.Pieces) > 0 {
 		_ = l.split(plan, nil) // the next maintenance will see whether it is still needed
 		l.maintainAt(now + maintenanceDelay)

@@ -19,8 +19,6 @@ const (
 	banLead = 600 * time.Millisecond
 	// maxListed bounds an item's hint to 16 KiB, which each router is sent once.
 	maxListed = 4096
-	// An item with too many results for a useful ban is left alone for banRest.
-	banRest = time.Minute
 	// No ban is made for wariness after a slow clock has been seen.
 	wariness = time.Minute
 )
@@ -166,6 +164,7 @@ func (b *bans) propose(cmd *wire.Bans, steps []banStep) {
 			b.items = nil
 			return
 		}
+		l.maintainAt(l.s.now + maintenanceDelay) // for logEnd
 		j := &banSearchJob{b: b, holding: holdingOf(l.g)}
 		for _, step := range steps {
 			step.terms = append(slices.DeleteFunc(slices.Clone(step.terms), func(t *wire.BanHint_Term) bool { return t.UntilNs <= int64(l.s.now) }), step.term)
@@ -184,6 +183,21 @@ func (b *bans) propose(cmd *wire.Bans, steps []banStep) {
 	} else {
 		b.items = nil
 	}
+}
+
+// logEnd logs an entry once the last term has ended, and sees to being called again until then. An idle partition's clock
+// is known only to its leader, so without that the next would take the term to be running, however much later it came.
+func (b *bans) logEnd() {
+	l, st := b.l, b.l.g.replica.State()
+	end := partition.EndOfBans(st)
+	if end == 0 || st.ClockMs > end {
+		return
+	}
+	left := time.Duration(int64(end)-int64(l.g.replica.AsLeader().Clock(l.s.now))) * time.Millisecond
+	if left <= -maintenanceDelay && b.proposed == nil {
+		l.command(&wire.Command{Kind: &wire.Command_Bans{Bans: new(wire.Bans)}}, nil)
+	}
+	l.maintainAt(l.s.now + max(left, 0) + maintenanceDelay)
 }
 
 // tell has routers told of an item's ban.
@@ -232,7 +246,7 @@ func (j *banSearchJob) finish() {
 			e.floor = step.from
 		}
 		if q.To == wire.Lots && wire.ShareFrom(step.from) < wire.ShareFrom(q.From)/2 {
-			e.restUntil = now + banRest
+			e.restUntil = now + heat.BanRest // it has too many results for a useful ban
 		} else {
 			b.tell(e)
 		}

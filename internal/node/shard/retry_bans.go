@@ -14,7 +14,7 @@ import (
 
 const (
 	// A parole lasts from paroleFor to twice that, and an item has up to maxParoles at a time. Each is in every hint.
-	paroleFor, maxParoles = 10 * time.Second, 32
+	paroleFor, maxParoles = 10 * time.Second, 64
 	// A write that a ban stops this long after its end is a late copy, or has a slow clock. Its key may no longer be hot.
 	banEcho = 10 * time.Second
 )
@@ -98,7 +98,10 @@ func (b *bans) turnsAway(c *call) bool {
 func (b *bans) parole(c *call) {
 	it := bannedItem{c.req.Hash, wire.ItemOf(c.req.Key)}
 	e := b.find(it)
-	if e == nil || len(e.paroles) >= maxParoles || e.paroleOf(c.writeName()) != nil {
+	if e == nil || e.paroleOf(c.writeName()) != nil {
+		return
+	} else if len(e.paroles) >= maxParoles { // so that each attempt has its own chance again
+		e.restUntil = b.l.s.now + heat.BanRest
 		return
 	}
 	p := parole{name: c.writeName(), since: b.l.s.now}

@@ -186,6 +186,28 @@ func TestAWriteThatPleadsIsParoledAndStaysListed(t *testing.T) {
 	st.wantRefused(st.signedNow(idle), wire.Refusal_HOT_KEY)
 }
 
+func TestABanEndsWhenTooManyPlead(t *testing.T) {
+	st := newBanStage(t)
+	st.banFor(time.Second, 1)
+	var last *wire.Request
+	for range maxParoles + 1 {
+		last = st.inUpperLots(1, true)
+		last.Pleads = true
+		st.wantRefused(last, wire.Refusal_HOT_KEY)
+	}
+	st.banFor(2*time.Second, 1)
+	st.wantServed(st.signedNow(last))
+}
+
+func TestTheNextLeaderOfAnIdlePartitionKnowsThatABanHasEnded(t *testing.T) {
+	st := newBanStage(t)
+	st.banFor(2*time.Second, 1)
+	st.run(5 * time.Second)
+	st.kill("a")
+	st.runUntil(time.Second, func() bool { return st.leader(1) != "" })
+	st.wantServed(st.inUpperLots(1, true))
+}
+
 func TestSlowClocksAreServedSoonAfterASurge(t *testing.T) {
 	slowBy := func(write *wire.Request, d time.Duration) *wire.Request {
 		write.SignedMs -= d.Milliseconds()

@@ -1103,6 +1103,7 @@ type PartitionState struct {
 	Pledge        *Pledge                     `protobuf:"bytes,30,opt,name=pledge,proto3" json:"pledge,omitempty"`
 	Dedup         *Dedup                      `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Denials       *Denials                    `protobuf:"bytes,330,opt,name=denials,proto3" json:"denials,omitempty"`                            // absent unless there has been one
+	Bans          *Bans                       `protobuf:"bytes,331,opt,name=bans,proto3" json:"bans,omitempty"`                                  // absent unless there has lately been one
 	Census        *Census                     `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"`                               // absent when none is under way
 	Expiry        *Expiry                     `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"`                               // absent when items never expire
 	Fence         uint64                      `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`                                // raised by whatever voids the evaluations under way
@@ -1241,6 +1242,13 @@ func (x *PartitionState) GetDedup() *Dedup {
 func (x *PartitionState) GetDenials() *Denials {
 	if x != nil {
 		return x.Denials
+	}
+	return nil
+}
+
+func (x *PartitionState) GetBans() *Bans {
+	if x != nil {
+		return x.Bans
 	}
 	return nil
 }
@@ -1884,6 +1892,7 @@ type Command struct {
 	//	*Command_Feed
 	//	*Command_Entries
 	//	*Command_Denials
+	//	*Command_Bans
 	//	*Command_Transactions
 	//	*Command_Cut
 	//	*Command_Compare
@@ -2093,6 +2102,15 @@ func (x *Command) GetDenials() *DenialsCommand {
 	return nil
 }
 
+func (x *Command) GetBans() *Bans {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Bans); ok {
+			return x.Bans
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTransactions() *TransactionCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Transactions); ok {
@@ -2193,6 +2211,10 @@ type Command_Denials struct {
 	Denials *DenialsCommand `protobuf:"bytes,330,opt,name=denials,proto3,oneof"`
 }
 
+type Command_Bans struct {
+	Bans *Bans `protobuf:"bytes,331,opt,name=bans,proto3,oneof"` // are joined with the partition's
+}
+
 type Command_Transactions struct {
 	Transactions *TransactionCommand `protobuf:"bytes,340,opt,name=transactions,proto3,oneof"`
 }
@@ -2238,6 +2260,8 @@ func (*Command_Feed) isCommand_Kind() {}
 func (*Command_Entries) isCommand_Kind() {}
 
 func (*Command_Denials) isCommand_Kind() {}
+
+func (*Command_Bans) isCommand_Kind() {}
 
 func (*Command_Transactions) isCommand_Kind() {}
 
@@ -3550,7 +3574,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\x1a\x10comparison.proto\x1a\tcut.proto\x1a\rhistory.proto\x1a\vindex.proto\x1a\x0eshipping.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\x1a\tban.proto\x1a\x10comparison.proto\x1a\tcut.proto\x1a\rhistory.proto\x1a\vindex.proto\x1a\x0eshipping.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -3645,7 +3669,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xbf\b\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xe7\b\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -3661,7 +3685,8 @@ const file_partition_proto_rawDesc = "" +
 	"\aindexes\x18\x96\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\x12+\n" +
 	"\x06pledge\x18\x1e \x01(\v2\x13.heatsink.v1.PledgeR\x06pledge\x12(\n" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12/\n" +
-	"\adenials\x18\xca\x02 \x01(\v2\x14.heatsink.v1.DenialsR\adenials\x12+\n" +
+	"\adenials\x18\xca\x02 \x01(\v2\x14.heatsink.v1.DenialsR\adenials\x12&\n" +
+	"\x04bans\x18\xcb\x02 \x01(\v2\x11.heatsink.v1.BansR\x04bans\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
 	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12+\n" +
@@ -3737,7 +3762,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xb7\b\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xe1\b\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
@@ -3757,7 +3782,8 @@ const file_partition_proto_rawDesc = "" +
 	"\tmisdating\x18H \x01(\v2\x16.heatsink.v1.MisdatingH\x00R\tmisdating\x12/\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.heatsink.v1.FeedCommandH\x00R\x04feed\x128\n" +
 	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentries\x128\n" +
-	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenials\x12F\n" +
+	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenials\x12(\n" +
+	"\x04bans\x18\xcb\x02 \x01(\v2\x11.heatsink.v1.BansH\x00R\x04bans\x12F\n" +
 	"\ftransactions\x18\xd4\x02 \x01(\v2\x1f.heatsink.v1.TransactionCommandH\x00R\ftransactions\x12%\n" +
 	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\x03cut\x128\n" +
 	"\acompare\x18\x82\x06 \x01(\v2\x1b.heatsink.v1.CompareCommandH\x00R\acompare\x128\n" +
@@ -3926,22 +3952,23 @@ var file_partition_proto_goTypes = []any{
 	(*IndexedTable)(nil),             // 41: heatsink.v1.IndexedTable
 	(*HistoryState)(nil),             // 42: heatsink.v1.HistoryState
 	(*IndexCount)(nil),               // 43: heatsink.v1.IndexCount
-	(*FeedState)(nil),                // 44: heatsink.v1.FeedState
-	(*TransactionState)(nil),         // 45: heatsink.v1.TransactionState
-	(*Cut)(nil),                      // 46: heatsink.v1.Cut
-	(*Comparison)(nil),               // 47: heatsink.v1.Comparison
-	(*ShipCommand)(nil),              // 48: heatsink.v1.ShipCommand
-	(*Misdating)(nil),                // 49: heatsink.v1.Misdating
-	(*FeedCommand)(nil),              // 50: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),           // 51: heatsink.v1.EntriesCommand
-	(*TransactionCommand)(nil),       // 52: heatsink.v1.TransactionCommand
-	(*CompareCommand)(nil),           // 53: heatsink.v1.CompareCommand
-	(*Lock)(nil),                     // 54: heatsink.v1.Lock
-	(*Commitment)(nil),               // 55: heatsink.v1.Commitment
-	(*Undo)(nil),                     // 56: heatsink.v1.Undo
-	(*EntryChange)(nil),              // 57: heatsink.v1.EntryChange
-	(*TrimStep)(nil),                 // 58: heatsink.v1.TrimStep
-	(*Dispute)(nil),                  // 59: heatsink.v1.Dispute
+	(*Bans)(nil),                     // 44: heatsink.v1.Bans
+	(*FeedState)(nil),                // 45: heatsink.v1.FeedState
+	(*TransactionState)(nil),         // 46: heatsink.v1.TransactionState
+	(*Cut)(nil),                      // 47: heatsink.v1.Cut
+	(*Comparison)(nil),               // 48: heatsink.v1.Comparison
+	(*ShipCommand)(nil),              // 49: heatsink.v1.ShipCommand
+	(*Misdating)(nil),                // 50: heatsink.v1.Misdating
+	(*FeedCommand)(nil),              // 51: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),           // 52: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil),       // 53: heatsink.v1.TransactionCommand
+	(*CompareCommand)(nil),           // 54: heatsink.v1.CompareCommand
+	(*Lock)(nil),                     // 55: heatsink.v1.Lock
+	(*Commitment)(nil),               // 56: heatsink.v1.Commitment
+	(*Undo)(nil),                     // 57: heatsink.v1.Undo
+	(*EntryChange)(nil),              // 58: heatsink.v1.EntryChange
+	(*TrimStep)(nil),                 // 59: heatsink.v1.TrimStep
+	(*Dispute)(nil),                  // 60: heatsink.v1.Dispute
 }
 var file_partition_proto_depIdxs = []int32{
 	7,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -3962,66 +3989,68 @@ var file_partition_proto_depIdxs = []int32{
 	14, // 15: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
 	16, // 16: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
 	18, // 17: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
-	20, // 18: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	21, // 19: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	44, // 20: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
-	45, // 21: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
-	46, // 22: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
-	47, // 23: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
-	1,  // 24: heatsink.v1.PartitionState.since_restore:type_name -> heatsink.v1.PartitionState.SinceRestore
-	14, // 25: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	36, // 26: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	19, // 27: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	37, // 28: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
-	38, // 29: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
-	43, // 30: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	23, // 31: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	26, // 32: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	8,  // 33: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	29, // 34: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	30, // 35: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	15, // 36: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	27, // 37: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	28, // 38: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	48, // 39: heatsink.v1.Command.ship:type_name -> heatsink.v1.ShipCommand
-	49, // 40: heatsink.v1.Command.misdating:type_name -> heatsink.v1.Misdating
-	50, // 41: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	51, // 42: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	17, // 43: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
-	52, // 44: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
-	46, // 45: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
-	53, // 46: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
-	25, // 47: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
-	24, // 48: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	23, // 49: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	54, // 50: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
-	55, // 51: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
-	56, // 52: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
-	57, // 53: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	57, // 54: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	39, // 55: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
-	3,  // 56: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	2,  // 57: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	4,  // 58: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	5,  // 59: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	16, // 60: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	32, // 61: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	33, // 62: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	58, // 63: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
-	57, // 64: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	57, // 65: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	56, // 66: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
-	31, // 67: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	43, // 68: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	31, // 69: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	19, // 70: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	24, // 71: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
-	59, // 72: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	44, // 18: heatsink.v1.PartitionState.bans:type_name -> heatsink.v1.Bans
+	20, // 19: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	21, // 20: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	45, // 21: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
+	46, // 22: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
+	47, // 23: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
+	48, // 24: heatsink.v1.PartitionState.comparison:type_name -> heatsink.v1.Comparison
+	1,  // 25: heatsink.v1.PartitionState.since_restore:type_name -> heatsink.v1.PartitionState.SinceRestore
+	14, // 26: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	36, // 27: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	19, // 28: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	37, // 29: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
+	38, // 30: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
+	43, // 31: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	23, // 32: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	26, // 33: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	8,  // 34: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	29, // 35: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	30, // 36: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	15, // 37: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	27, // 38: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	28, // 39: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	49, // 40: heatsink.v1.Command.ship:type_name -> heatsink.v1.ShipCommand
+	50, // 41: heatsink.v1.Command.misdating:type_name -> heatsink.v1.Misdating
+	51, // 42: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	52, // 43: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	17, // 44: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	44, // 45: heatsink.v1.Command.bans:type_name -> heatsink.v1.Bans
+	53, // 46: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	47, // 47: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
+	54, // 48: heatsink.v1.Command.compare:type_name -> heatsink.v1.CompareCommand
+	25, // 49: heatsink.v1.Command.dispute:type_name -> heatsink.v1.DisputeCommand
+	24, // 50: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	23, // 51: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	55, // 52: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	56, // 53: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	57, // 54: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
+	58, // 55: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	58, // 56: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	39, // 57: heatsink.v1.DisputeCommand.items:type_name -> heatsink.v1.DisputeCommand.Item
+	3,  // 58: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	2,  // 59: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	4,  // 60: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	5,  // 61: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	16, // 62: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	32, // 63: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	33, // 64: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	59, // 65: heatsink.v1.SweepCommand.trim:type_name -> heatsink.v1.TrimStep
+	58, // 66: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	58, // 67: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	57, // 68: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
+	31, // 69: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	43, // 70: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	31, // 71: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	19, // 72: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	24, // 73: heatsink.v1.DisputeCommand.Item.change:type_name -> heatsink.v1.Change
+	60, // 74: heatsink.v1.DisputeCommand.Item.dispute:type_name -> heatsink.v1.Dispute
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -4029,6 +4058,7 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
+	file_ban_proto_init()
 	file_comparison_proto_init()
 	file_cut_proto_init()
 	file_history_proto_init()
@@ -4051,6 +4081,7 @@ func file_partition_proto_init() {
 		(*Command_Feed)(nil),
 		(*Command_Entries)(nil),
 		(*Command_Denials)(nil),
+		(*Command_Bans)(nil),
 		(*Command_Transactions)(nil),
 		(*Command_Cut)(nil),
 		(*Command_Compare)(nil),
