@@ -102,6 +102,7 @@ wrong answers don't suffer from that. Latencies do.
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [checking-every-throttle](checking-every-throttle.md): asking the leader before any write is throttled, and what that costs bystanders
 - [rationed-inquiries](rationed-inquiries.md): bounding the packets that those questions bring to a leader, however many routers ask
+- [bans](bans.md): denying a hot item's writes ahead of time, so that routers can throttle them without a question
 - [one-rule-for-denials](one-rule-for-denials.md): why a leader's memory and its log disagreed about throttled writes, and the property test that holds them together
 - [limits-challenged](limits-challenged.md): attempts to end each loss or wrong answer that is called a limit
 - [request-ids](request-ids.md): remembering every write for ten minutes

@@ -2,6 +2,8 @@
 
 **Decision.** A router asks the key's leader before it throttles any write that has an ID. The leader logs its answer, a *denial*, which also stops the write's late copies.
 
+Most of a hot item's throttles have since been [denied ahead of time](bans.md).
+
 ## The problem
 
 "Throttled" tells an application that nothing was stored. Retries were checked already. An SDK's first attempts were not, if the router could argue that no other router would have let a copy through: the write drew a lot from its ID, and that lot had lost under the key's last 24 hints.

@@ -15,6 +15,7 @@ These come on top of [the manual's](../docs/glossary.md).
 | hint | A leader's message to routers that a key is hot. They then *shed*, or refuse, its excess themselves. |
 | lateness | How much [longer than usual](../docs/fairness.md#overload) round trips take. |
 | lineage | The splits and merges that a partition comes from. A split's results are its *pieces*. |
+| lot | A number that a write draws from its key and ID. A ban closes the highest lots, one *term* at a time, and may *parole* a write that *pleads*. |
 | mint | To create tokens. Each leader mints its *slice* of the budget, and lends spare tokens through the table's *pool*. |
 | preparation | An [announced event](../docs/fairness.md#announcing-an-event). |
 | ring | A node's write-ahead log. |

@@ -110,7 +110,7 @@ func (s *Shedder) ShedWrite(now time.Duration, write *wire.Request) Fate {
 	case seen.persists(now, name):
 		return Sent // to plead
 	case attempt.Signed() != 0 && attempt.Signed() < ban.Terms[0].SignedUntilS-int64(SlowClock/time.Second)-1:
-		return Sent // its leader must learn that there is a slow clock
+		return Sent // to tell its leader that there is a slow clock
 	case ban.Denies(int64(now), draw, attempt):
 		return Denied
 	}

@@ -90,7 +90,9 @@ func (s *server) begin(c *call) {
 		s.overdue.watch(c)
 		if g.leads() && !req.Step.Finishes() {
 			c.standing = s.unseen.judge(c, g.lead.inherited.at)
-			g.table.slowClocks.note(s, g, c)
+		}
+		if g != nil && req.SlowClocks {
+			g.table.slowClockSeen = s.now
 		}
 	}
 	if g != nil {

@@ -105,9 +105,10 @@ func countBans(g *group) int {
 	return partition.CountBans(g.replica.State(), g.replica.State().ClockMs)
 }
 
-// wary reports whether no ban may be made. It logs that, since the next leader may not have met the slow clock yet.
+// wary reports whether no ban may be made, since a client's clock is slow. Long after a surge, a ban would take its writes for late copies.
+// It logs that, for a successor that has yet to be told.
 func (b *bans) wary(clock uint64) bool {
-	logged, seen := b.l.g.replica.State().Bans.GetWaryUntilMs(), b.l.g.table.slowClocks.seen
+	logged, seen := b.l.g.replica.State().Bans.GetWaryUntilMs(), b.l.g.table.slowClockSeen
 	if left := seen + wariness - b.l.s.now; seen != 0 && left > 0 {
 		if until := clock + uint64(left.Milliseconds()); until > logged+uint64(wariness.Milliseconds())/2 {
 			b.propose(&wire.Bans{WaryUntilMs: until}, nil)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -120,25 +119,4 @@ func (e *banning) paroleOf(name [16]byte) *parole {
 		return &e.paroles[i]
 	}
 	return nil
-}
-
-// slowClocks watches a table's writes for a client whose clock is slow. Long after a surge, a ban would take its writes for late copies.
-// Only an SDK's retry could show otherwise. So while there is such a client, throttles are denied one by one.
-type slowClocks struct {
-	seen time.Duration // the latest, or zero
-	// The wall clock less the monotonic one, and when that was last worked out.
-	offsetMs int64
-	set      time.Duration
-}
-
-func (w *slowClocks) note(s *server, g *group, c *call) {
-	if c.req.SignedMs == 0 || !c.req.Bannable() {
-		return
-	}
-	if w.set == 0 || s.now-w.set > time.Second {
-		w.offsetMs, w.set = s.host.wallClock(g.applied())-s.now.Milliseconds(), s.now
-	}
-	if c.req.SignedMs < w.offsetMs+(c.born()-heat.SlowClock).Milliseconds() {
-		w.seen = cmp.Or(s.now, 1)
-	}
 }

@@ -180,8 +180,7 @@ func (p *banPlay) step() {
 		p.shares[hash] = []float64{0, 0.3, 0.6, 0.9, 0.9}[p.random.IntN(5)]
 	case n < 24:
 		for _, name := range p.names {
-			if t := p.actors[name].shard.tables.byID[testTable]; p.shares[hash] > 0 {
-				t.slowClocks.seen = 0 // or late copies would soon end all bans
+			if p.shares[hash] > 0 {
 				p.ban(name, hash, p.shares[hash])
 			}
 		}

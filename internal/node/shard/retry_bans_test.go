@@ -221,7 +221,9 @@ func TestSlowClocksAreServedSoonAfterASurge(t *testing.T) {
 	})
 	t.Run("one that has been seen", func(t *testing.T) {
 		st := newBanStage(t)
-		st.wantServed(slowBy(st.inUpperLots(2, true), time.Minute))
+		warning := st.inUpperLots(2, true)
+		warning.SlowClocks = true
+		st.wantServed(warning)
 		st.banFor(3*time.Second, 1)
 		st.handOver(1, "b")
 		st.banFor(3*time.Second, 1)

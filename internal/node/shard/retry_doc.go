@@ -40,7 +40,7 @@ package shard
 //
 // # Denials
 //
-// Throttling a write takes these steps, whether the router sheds it or the leader refuses it:
+// Unless a ban covers it, throttling a write takes these steps, whether the router sheds it or the leader refuses it:
 //
 //  1. The router decodes only the key, and asks the leader whether it has seen the ID. This is an inquiry (routing/inquiry.go).
 //     Those for one node leave together, once a millisecond, or less often if the node is slow to answer or gets too many
@@ -71,6 +71,26 @@ package shard
 //
 // A leader caches its latest denials in memory. It reads those on the disk only for an attempt that one which it doesn't
 // remember could stop, as after a failover. retry_property_test.go checks that every leader gives the log's verdict.
+//
+// # Bans
+//
+// A ban denies most of a hot item's writes ahead of time, so that routers needn't ask. Each write draws a lot from its key and ID.
+// Once a second the leader logs a term: the lots from L on, and the dates up to D, until the end of that second (retry_banning.go).
+// When that has been applied, it looks up the results in those lots, and sends routers the term and that list (heat/ban_board.go).
+// A router throttles a write unasked if a running term covers its lot and date, and it isn't listed. That is true because:
+//
+//   - From a term's proposal until its end, no write in its lots is logged, whatever its date or count (retry_bans.go). So the
+//     list stays complete for as long as each term begins before the last has ended. Lots that have been open are searched again.
+//   - A router's term ends first. It goes by the router's monotonic clock, and the leader's by the partition's, which never leads.
+//   - Afterwards the term is a denial of every first attempt in its lots, dated D and made at its end. It is kept for 41 minutes.
+//
+// So an SDK's retry under the SDK's ID must still be asked about, since its denial has to stop the earlier attempts at any date.
+// Transactions' steps pass a ban, and are never throttled unasked.
+//
+// All attempts of a call draw the same lot. A router therefore sends on a write that has kept coming for 5 s, and the leader
+// paroles it: later terms list it, and let it through. If too many plead, or the item's room goes unused, the ban is lifted.
+//
+// A slow clock's new write looks like a late copy. So no ban is made while routers report such a clock among the table's clients.
 //
 // # Bars
 //
@@ -107,4 +127,4 @@ package shard
 //     refuses writes for 25 minutes: 15 for a client's fast clock, and 10 for its retries.
 //
 // docs/promises.md lists the cases that remain. The designs that lost are in journal/request-ids.md,
-// journal/checking-every-throttle.md, and the pages of bugs D51 and D96.
+// journal/checking-every-throttle.md, journal/bans.md, and the pages of bugs D51 and D96.

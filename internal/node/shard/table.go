@@ -43,7 +43,7 @@ type table struct {
 	traffic   traffic
 	shared    SharedStats
 
-	slowClocks slowClocks
+	slowClockSeen time.Duration // when a write last said wire.Request.SlowClocks, or zero
 
 	watched    bool // it is in the collector's queue
 	tombstones int  // as of its last turn there

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
@@ -131,6 +132,7 @@ var errDateUnknown = &refusal{
 func (c *call) checkDate(signedAt time.Time) error {
 	now := c.server.backend.Clock().Read(clock.At(c.start))
 	err := sigv4.CheckDate(signedAt, now.Best)
+	c.slowClock = now.Best.Sub(signedAt) > heat.SlowClock
 	switch {
 	case err == nil || sigv4.CheckDate(signedAt, now.Other) == nil:
 		return nil

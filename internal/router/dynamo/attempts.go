@@ -106,8 +106,12 @@ func tellAge(c *call, write *wire.Request) {
 
 // sendFor sends one of a call's requests. A write takes along what is needed to stop it if its client gives up on it and retries.
 func sendFor(c *call, t *table, req *wire.Request, answer func(*wire.Reply)) {
+	if c.slowClock {
+		c.server.slowClocks.note(c.start, t.id)
+	}
 	if req.Kind == wire.Request_WRITE {
 		tellAge(c, placeAttempt(c, req))
+		req.SlowClocks = c.server.slowClocks.seen(c.start, t.id)
 	}
 	t.Send(req, c.deadline(), c.clientGone, answer)
 }

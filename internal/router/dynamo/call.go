@@ -42,14 +42,15 @@ type call struct {
 	pause   time.Duration // from its start, before which its response is not sent
 
 	// What a call that begins again needn't repeat, or mustn't.
-	auth     sigv4.Authorization
-	caller   *wire.AccessKey // once the signature has been checked
-	charged  int             // the bytes of its body, once they count against the caller
-	signedMs int64           // the signature's date
-	screened bool
-	drawnID  []byte // if its client gave it none
-	seen     bool   // its leader knows of an earlier attempt
-	gone     []tableGone
+	auth      sigv4.Authorization
+	caller    *wire.AccessKey // once the signature has been checked
+	charged   int             // the bytes of its body, once they count against the caller
+	signedMs  int64           // the signature's date
+	slowClock bool            // that is far behind
+	screened  bool
+	drawnID   []byte // if its client gave it none
+	seen      bool   // its leader knows of an earlier attempt
+	gone      []tableGone
 
 	// Of a write of many items, for noeffect.go.
 	writesTables   int

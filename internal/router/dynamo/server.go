@@ -122,6 +122,7 @@ type Server struct {
 	unfinished  unfinishedPages
 	sharedPages sharedPages
 	lags        streamLags
+	slowClocks  slowClocks
 
 	certificate *reload.Value[tls.Certificate] // nil without TLS
 	private     bool                           // nobody can capture a request on its way here

@@ -1,6 +1,9 @@
 package dynamo
 
 import (
+	"sync/atomic"
+	"time"
+
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
@@ -63,4 +66,18 @@ func shedEntry(c *call, t *table, req *wire.Request) (refusal *wire.Reply, denie
 		return t.ShedWrite(placeAttempt(c, req))
 	}
 	return t.Shed(req.Hash, req.Key, req.Kind == wire.Request_WRITE), false
+}
+
+// slowClocks has, by tables' IDs, the Unix second until which their writes are to say wire.Request.SlowClocks.
+// Such a client may not have written to a hot key's node yet, so every leader is told. Tables that share a slot share the warning.
+type slowClocks [1 << 12]atomic.Int64
+
+const slowClockMemory = time.Minute
+
+func (s *slowClocks) note(now time.Time, table uint64) {
+	s[table%uint64(len(s))].Store(now.Add(slowClockMemory).Unix())
+}
+
+func (s *slowClocks) seen(now time.Time, table uint64) bool {
+	return now.Unix() < s[table%uint64(len(s))].Load()
 }

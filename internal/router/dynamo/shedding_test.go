@@ -1,7 +1,9 @@
 package dynamo
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -27,5 +29,19 @@ func TestABannedWriteIsThrottledWithoutAQuestion(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+func TestLeadersAreToldOfAnySlowClockAmongATablesClients(t *testing.T) {
+	d := openDoor(t)
+	var told atomic.Bool
+	d.interceptWith(func(r *wire.Request) *wire.Reply { told.Store(r.SlowClocks); return nil })
+	for _, skew := range []time.Duration{time.Hour / 6, -time.Hour / 6} {
+		d.skew = skew
+		d.call("GetItem", getBob).is(`{}`)
+		d.skew = time.Minute // so that no stall can make this one look slow
+		if d.call("UpdateItem", payAnn); told.Load() != (skew < 0) {
+			t.Errorf("after a reader whose clock is %v ahead, a write says %t", skew, told.Load())
+		}
 	}
 }

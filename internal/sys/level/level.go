@@ -188,6 +188,7 @@ var introduced = map[Level][]string{
 
 		// Throttles. The last three follow a logged ban, and so need no gate of their own.
 		"PartitionState.bans", "Command.bans", "ReplyBatch.bans", "Request.pleads", "Reply.banned_date",
+		"Request.slow_clocks", // needs none: release 0.5 does without
 
 		// Routers' reports, which need no gate: nothing of them is stored, and release 0.5 does without.
 		"MemberReport.cut_off", "MemberReport.unanswered", "MemberReport.unanswered_ms",
