@@ -91,12 +91,24 @@ func (o *owner) needsKeeper(m *machine) bool {
 	left := 0
 	for _, other := range o.w.machines {
 		if other.disk.deposits != nil {
-			if o.keepers[other] = true; other != m {
+			if o.keepers[other] = true; other != m && !o.awaitsItsPlace(other) {
 				left++
 			}
 		}
 	}
 	return 2*left < len(o.keepers)
+}
+
+// awaitsItsPlace reports whether a machine has a new disk, and the escrow still names its last. It may have been given a copy, but control can't count it.
+func (o *owner) awaitsItsPlace(m *machine) bool {
+	named := func(store uint64) bool {
+		return slices.ContainsFunc(append(slices.Clip(o.copies), o.w.control.catalog), func(catalog map[string][]byte) bool {
+			var record wire.EscrowRecord
+			must(record.UnmarshalVT(catalog["escrow"]))
+			return slices.ContainsFunc(record.Keepers.GetPresent(), func(k *wire.Identity) bool { return k.Address == m.address && (store == 0 || k.Store == store) })
+		})
+	}
+	return named(0) && !named(m.disk.store)
 }
 
 func (o *owner) change() {
