@@ -451,6 +451,7 @@ type ReplyBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Hints         []*HeatHint            `protobuf:"bytes,2,rep,name=hints,proto3" json:"hints,omitempty"`
+	Bans          []*BanHint             `protobuf:"bytes,331,rep,name=bans,proto3" json:"bans,omitempty"`
 	EchoNs        int64                  `protobuf:"varint,3,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                        // the latest stamp, unless that has been echoed already
 	HeldNs        int64                  `protobuf:"varint,5,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`                        // since it arrived
 	StampNs       int64                  `protobuf:"varint,7,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`                     // the node's clock
@@ -503,6 +504,13 @@ func (x *ReplyBatch) GetReplies() []*Reply {
 func (x *ReplyBatch) GetHints() []*HeatHint {
 	if x != nil {
 		return x.Hints
+	}
+	return nil
+}
+
+func (x *ReplyBatch) GetBans() []*BanHint {
+	if x != nil {
+		return x.Bans
 	}
 	return nil
 }
@@ -610,6 +618,8 @@ type Request struct {
 	CheckCounts        bool     `protobuf:"varint,830,opt,name=check_counts,json=checkCounts,proto3" json:"check_counts,omitempty"`                     // a retry of any date may have been denied
 	PredatesMemory     bool     `protobuf:"varint,334,opt,name=predates_memory,json=predatesMemory,proto3" json:"predates_memory,omitempty"`            // it reached its router before the leader's memory begins
 	WantedNs           int64    `protobuf:"varint,281,opt,name=wanted_ns,json=wantedNs,proto3" json:"wanted_ns,omitempty"`                              // of a write: a time on the node's clock after which its client was still waiting, or zero. The node fills it in
+	SlowClocks         bool     `protobuf:"varint,336,opt,name=slow_clocks,json=slowClocks,proto3" json:"slow_clocks,omitempty"`                        // of a write: its router has lately had a request for the table that was dated far behind. No ban is then made
+	Pleads             bool     `protobuf:"varint,335,opt,name=pleads,proto3" json:"pleads,omitempty"`                                                  // of a write: its router knows that a ban stops it, and asks for a parole
 	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
 	Retry              bool     `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied, so its result is to be looked for before admission
 	MayRepeat          bool     `protobuf:"varint,110,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`                           // its client may have made an earlier attempt. Only routers read this
@@ -941,6 +951,20 @@ func (x *Request) GetWantedNs() int64 {
 	return 0
 }
 
+func (x *Request) GetSlowClocks() bool {
+	if x != nil {
+		return x.SlowClocks
+	}
+	return false
+}
+
+func (x *Request) GetPleads() bool {
+	if x != nil {
+		return x.Pleads
+	}
+	return false
+}
+
 func (x *Request) GetStale() bool {
 	if x != nil {
 		return x.Stale
@@ -1080,6 +1104,7 @@ type Reply struct {
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                   // is why it was refused as BUSY
 	HistoryFull   bool                   `protobuf:"varint,141,opt,name=history_full,json=historyFull,proto3" json:"history_full,omitempty"`         // with disk_full: only for its table, whose history is filling them
 	Fenced        bool                   `protobuf:"varint,810,opt,name=fenced,proto3" json:"fenced,omitempty"`                                      // likewise: its importer isn't the table's, or it was signed before the table opened
+	BannedDate    bool                   `protobuf:"varint,331,opt,name=banned_date,json=bannedDate,proto3" json:"banned_date,omitempty"`            // likewise: it is dated within a ban that has long ended
 	Disputed      bool                   `protobuf:"varint,770,opt,name=disputed,proto3" json:"disputed,omitempty"`                                  // likewise: it met an item whose replicas differed
 	Rationed      bool                   `protobuf:"varint,1420,opt,name=rationed,proto3" json:"rationed,omitempty"`                                 // likewise: its key is hot, and its router may not ask the leader about it. It is counted as a HOT_KEY
 	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
@@ -1246,6 +1271,13 @@ func (x *Reply) GetHistoryFull() bool {
 func (x *Reply) GetFenced() bool {
 	if x != nil {
 		return x.Fenced
+	}
+	return false
+}
+
+func (x *Reply) GetBannedDate() bool {
+	if x != nil {
+		return x.BannedDate
 	}
 	return false
 }
@@ -1463,7 +1495,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\x8b\x04\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\tban.proto\x1a\x11transaction.proto\"\x8b\x04\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x12\x19\n" +
@@ -1491,11 +1523,12 @@ const file_request_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x1c\n" +
 	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1f\n" +
 	"\vbatch_items\x18< \x01(\rR\n" +
-	"batchItems\"\xca\x02\n" +
+	"batchItems\"\xf5\x02\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
-	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x17\n" +
+	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12)\n" +
+	"\x04bans\x18\xcb\x02 \x03(\v2\x14.heatsink.v1.BanHintR\x04bans\x12\x17\n" +
 	"\aecho_ns\x18\x03 \x01(\x03R\x06echoNs\x12\x17\n" +
 	"\aheld_ns\x18\x05 \x01(\x03R\x06heldNs\x12\x19\n" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
@@ -1504,7 +1537,7 @@ const file_request_proto_rawDesc = "" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x1c\n" +
 	"\tleeway_ms\x18\xa0\v \x01(\rR\bleewayMs\x12\x15\n" +
 	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\x12%\n" +
-	"\x0einquiry_gap_ns\x18\x8c\v \x01(\x03R\finquiryGapNs\"\xa6\x0e\n" +
+	"\x0einquiry_gap_ns\x18\x8c\v \x01(\x03R\finquiryGapNs\"\xe1\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1556,7 +1589,10 @@ const file_request_proto_rawDesc = "" +
 	"\rcheck_denials\x18\xcd\x02 \x01(\bR\fcheckDenials\x12\"\n" +
 	"\fcheck_counts\x18\xbe\x06 \x01(\bR\vcheckCounts\x12(\n" +
 	"\x0fpredates_memory\x18\xce\x02 \x01(\bR\x0epredatesMemory\x12\x1c\n" +
-	"\twanted_ns\x18\x99\x02 \x01(\x03R\bwantedNs\x12\x14\n" +
+	"\twanted_ns\x18\x99\x02 \x01(\x03R\bwantedNs\x12 \n" +
+	"\vslow_clocks\x18\xd0\x02 \x01(\bR\n" +
+	"slowClocks\x12\x17\n" +
+	"\x06pleads\x18\xcf\x02 \x01(\bR\x06pleads\x12\x14\n" +
 	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1d\n" +
 	"\n" +
@@ -1583,7 +1619,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
 	"\aINQUIRY\x10\x05\x12\v\n" +
-	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\x95\a\n" +
+	"\aHISTORY\x10\x06J\x04\b\x14\x10\x15\"\xb7\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1603,7 +1639,9 @@ const file_request_proto_rawDesc = "" +
 	"\ftimestamp_us\x18\x8c\x01 \x01(\x04R\vtimestampUs\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\"\n" +
 	"\fhistory_full\x18\x8d\x01 \x01(\bR\vhistoryFull\x12\x17\n" +
-	"\x06fenced\x18\xaa\x06 \x01(\bR\x06fenced\x12\x1b\n" +
+	"\x06fenced\x18\xaa\x06 \x01(\bR\x06fenced\x12 \n" +
+	"\vbanned_date\x18\xcb\x02 \x01(\bR\n" +
+	"bannedDate\x12\x1b\n" +
 	"\bdisputed\x18\x82\x06 \x01(\bR\bdisputed\x12\x1b\n" +
 	"\brationed\x18\x8c\v \x01(\bR\brationed\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
@@ -1665,30 +1703,32 @@ var file_request_proto_goTypes = []any{
 	(*Timing)(nil),       // 8: heatsink.v1.Timing
 	(*Route)(nil),        // 9: heatsink.v1.Route
 	(*HeatHint)(nil),     // 10: heatsink.v1.HeatHint
-	(Refusal)(0),         // 11: heatsink.v1.Refusal
-	(*Step)(nil),         // 12: heatsink.v1.Step
-	(*Descriptor)(nil),   // 13: heatsink.v1.Descriptor
+	(*BanHint)(nil),      // 11: heatsink.v1.BanHint
+	(Refusal)(0),         // 12: heatsink.v1.Refusal
+	(*Step)(nil),         // 13: heatsink.v1.Step
+	(*Descriptor)(nil),   // 14: heatsink.v1.Descriptor
 }
 var file_request_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
 	4,  // 1: heatsink.v1.RequestBatch.notices:type_name -> heatsink.v1.Notice
 	7,  // 2: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
 	10, // 3: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
-	1,  // 4: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
-	11, // 5: heatsink.v1.Request.bar:type_name -> heatsink.v1.Refusal
-	12, // 6: heatsink.v1.Request.step:type_name -> heatsink.v1.Step
-	11, // 7: heatsink.v1.Request.grounds:type_name -> heatsink.v1.Refusal
-	0,  // 8: heatsink.v1.Request.page_step:type_name -> heatsink.v1.PageStep
-	2,  // 9: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
-	11, // 10: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
-	9,  // 11: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
-	8,  // 12: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
-	13, // 13: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 4: heatsink.v1.ReplyBatch.bans:type_name -> heatsink.v1.BanHint
+	1,  // 5: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
+	12, // 6: heatsink.v1.Request.bar:type_name -> heatsink.v1.Refusal
+	13, // 7: heatsink.v1.Request.step:type_name -> heatsink.v1.Step
+	12, // 8: heatsink.v1.Request.grounds:type_name -> heatsink.v1.Refusal
+	0,  // 9: heatsink.v1.Request.page_step:type_name -> heatsink.v1.PageStep
+	2,  // 10: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
+	12, // 11: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
+	9,  // 12: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
+	8,  // 13: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
+	14, // 14: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -1698,6 +1738,7 @@ func file_request_proto_init() {
 	}
 	file_partition_proto_init()
 	file_admission_proto_init()
+	file_ban_proto_init()
 	file_transaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

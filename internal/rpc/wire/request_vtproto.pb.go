@@ -114,6 +114,13 @@ func (m *ReplyBatch) CloneVT() *ReplyBatch {
 		}
 		r.Hints = tmpContainer
 	}
+	if rhs := m.Bans; rhs != nil {
+		tmpContainer := make([]*BanHint, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Bans = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -162,6 +169,8 @@ func (m *Request) CloneVT() *Request {
 	r.CheckCounts = m.CheckCounts
 	r.PredatesMemory = m.PredatesMemory
 	r.WantedNs = m.WantedNs
+	r.SlowClocks = m.SlowClocks
+	r.Pleads = m.Pleads
 	r.Stale = m.Stale
 	r.Retry = m.Retry
 	r.MayRepeat = m.MayRepeat
@@ -250,6 +259,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.DiskFull = m.DiskFull
 	r.HistoryFull = m.HistoryFull
 	r.Fenced = m.Fenced
+	r.BannedDate = m.BannedDate
 	r.Disputed = m.Disputed
 	r.Rationed = m.Rationed
 	r.Index = m.Index
@@ -512,6 +522,23 @@ func (this *ReplyBatch) EqualVT(that *ReplyBatch) bool {
 	if this.Losing != that.Losing {
 		return false
 	}
+	if len(this.Bans) != len(that.Bans) {
+		return false
+	}
+	for i, vx := range this.Bans {
+		vy := that.Bans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BanHint{}
+			}
+			if q == nil {
+				q = &BanHint{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.InquiryGapNs != that.InquiryGapNs {
 		return false
 	}
@@ -702,6 +729,12 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.PredatesMemory != that.PredatesMemory {
 		return false
 	}
+	if this.Pleads != that.Pleads {
+		return false
+	}
+	if this.SlowClocks != that.SlowClocks {
+		return false
+	}
 	if !this.Step.EqualVT(that.Step) {
 		return false
 	}
@@ -814,6 +847,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.SendAgain != that.SendAgain {
+		return false
+	}
+	if this.BannedDate != that.BannedDate {
 		return false
 	}
 	if this.Part != that.Part {
@@ -1201,6 +1237,20 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.Bans) > 0 {
+		for iNdEx := len(m.Bans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Bans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x14
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if m.Losing {
 		i--
 		if m.Losing {
@@ -1395,6 +1445,30 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.SlowClocks {
+		i--
+		if m.SlowClocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Pleads {
+		i--
+		if m.Pleads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.PredatesMemory {
 		i--
@@ -1967,6 +2041,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.BannedDate {
+		i--
+		if m.BannedDate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.SendAgain {
 		i--
 		if m.SendAgain {
@@ -2366,6 +2452,12 @@ func (m *ReplyBatch) SizeVT() (n int) {
 	if m.Losing {
 		n += 3
 	}
+	if len(m.Bans) > 0 {
+		for _, e := range m.Bans {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.InquiryGapNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InquiryGapNs))
 	}
@@ -2541,6 +2633,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.PredatesMemory {
 		n += 3
 	}
+	if m.Pleads {
+		n += 3
+	}
+	if m.SlowClocks {
+		n += 3
+	}
 	if m.Step != nil {
 		l = m.Step.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2641,6 +2739,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 3
 	}
 	if m.SendAgain {
+		n += 3
+	}
+	if m.BannedDate {
 		n += 3
 	}
 	if m.Part != 0 {
@@ -3453,6 +3554,40 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Losing = bool(v != 0)
+		case 331:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bans = append(m.Bans, &BanHint{})
+			if err := m.Bans[len(m.Bans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 1420:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InquiryGapNs", wireType)
@@ -4642,6 +4777,46 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PredatesMemory = bool(v != 0)
+		case 335:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pleads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pleads = bool(v != 0)
+		case 336:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowClocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowClocks = bool(v != 0)
 		case 340:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Step", wireType)
@@ -5309,6 +5484,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SendAgain = bool(v != 0)
+		case 331:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BannedDate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BannedDate = bool(v != 0)
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)
