@@ -93,7 +93,9 @@ func (h *BanHint) Lists(d Draw) bool {
 
 // Denies reports whether an attempt may be throttled now without a question: none has taken effect, and neither it nor an earlier one will.
 func (h *BanHint) Denies(nowNs int64, d Draw, a Attempt) bool {
-	covers := func(t *BanHint_Term) bool { return nowNs < t.UntilNs && LotOf(d) >= t.FromLot && a.Signed() <= t.SignedUntilS }
+	covers := func(t *BanHint_Term) bool {
+		return nowNs < t.UntilNs && LotOf(d) >= t.FromLot && a.Signed() <= t.SignedUntilS
+	}
 	return a.Signed() != 0 && !a.outcountsBans() && LotOf(d) >= h.ListedFrom && slices.ContainsFunc(h.Terms, covers) && !h.Lists(d)
 }
 
