@@ -20,6 +20,7 @@ type lone struct {
 	lease    time.Duration
 	unleased uint64  // a partition that has none
 	strain   float64 // what the node's level lacks of 1
+	tries    int     // calls of NodeLevel, which each try of a request makes
 	resolved map[*admission.Ticket]admission.Decision
 	fresh    uint64
 	hints    heat.Bulletin
@@ -45,7 +46,7 @@ func (n *lone) MintUntil(_, partition uint64) time.Duration {
 }
 
 func (n *lone) Lateness() time.Duration                            { return 0 }
-func (n *lone) NodeLevel() float64                                 { return 1 - n.strain }
+func (n *lone) NodeLevel() float64                                 { n.tries++; return 1 - n.strain }
 func (n *lone) Send(_ string, _ uint64, m *wire.AdmissionMessage)  { n.sent = append(n.sent, m) }
 func (n *lone) Split(_, _ uint64, _ split.Plan)                    {}
 func (n *lone) Resolve(tk *admission.Ticket, d admission.Decision) { n.resolved[tk] = d }

@@ -74,13 +74,20 @@ func (w *waiting) note(tk *Ticket) {
 // sweep visits the tickets in turn, by the classes that they have now, and removes those that leave.
 func (w *waiting) sweep(leaves func(*Ticket) bool) {
 	slices.SortStableFunc(w.tickets, inTurn)
-	before := len(w.tickets)
-	w.tickets = slices.DeleteFunc(w.tickets, leaves)
-	if len(w.tickets) == before {
-		return
-	}
-	clear(w.latest)
+	var changed [64]uint64 // a filter of the flows that have lost a ticket
+	bit := func(tk *Ticket) (*uint64, uint64) { return &changed[tk.flow()>>6%64], 1 << (tk.flow() % 64) }
+	w.tickets = slices.DeleteFunc(w.tickets, func(tk *Ticket) bool {
+		if !leaves(tk) {
+			return false
+		}
+		delete(w.latest, tk.flow())
+		word, mask := bit(tk)
+		*word |= mask
+		return true
+	})
 	for _, tk := range w.tickets {
-		w.note(tk)
+		if word, mask := bit(tk); *word&mask != 0 {
+			w.note(tk)
+		}
 	}
 }
