@@ -62,8 +62,6 @@ type lane struct {
 	window  int           // the most changes to send at once, since more were refused; zero for no limit
 	refused bool          // its first change was
 	credit  uint32        // units that its index has been paid in advance
-
-	floodedUntil time.Duration // until then its ration is spread
 }
 
 func (l *lane) oldest() *change { return l.changes.Front().Value.(*change) }

@@ -137,7 +137,7 @@ func (r *rig) join(player, guild, size int) wire.Refusal {
 	for {
 		stored, _ := r.disk.Get(partition.Place(tableID, req.Hash, req.Key))
 		basis := partition.BasisOf(r.state, 0)
-		basis.Backlog = r.feeder.Backlog(r.now)
+		basis.Backlog = r.feeder.Backlog()
 		if e := basis.Evaluate(r.disk, req, stored, math.MaxInt32, math.MaxInt32); e.Command == nil || r.apply(&wire.Command{Kind: &wire.Command_Write{Write: e.Command}}) {
 			return e.Refusal
 		}
@@ -178,7 +178,7 @@ func TestADeadPartitionOfAnIndexFillsItsRoomAndStopsOnlyItsOwnWriters(t *testing
 	}
 	r.down["high"] = false
 	r.wait(5 * time.Second)
-	if len(r.taken) != accepted[true]+accepted[false] || r.feeder.Backlog(r.now) != nil {
+	if len(r.taken) != accepted[true]+accepted[false] || r.feeder.Backlog() != nil {
 		t.Errorf("the index took %d of %v changes, and nothing should be refused any more", len(r.taken), accepted)
 	}
 }

@@ -108,7 +108,7 @@ func (f *Feeder) Receive(now time.Duration, from string, r *wire.FeedReceipt) {
 }
 
 // Backlog returns which writes are to be refused at present, for any goroutine to ask. It may return nil if none are, and does if f is nil.
-func (f *Feeder) Backlog(now time.Duration) partition.Backlog {
+func (f *Feeder) Backlog() partition.Backlog {
 	if f == nil {
 		return nil
 	}
@@ -137,7 +137,7 @@ func (f *Feeder) Backlog(now time.Duration) partition.Backlog {
 			case scarce && x.waiting+bytes > most:
 				return wire.Refusal_BUSY
 			case x.refused != nil:
-				return x.refused.of(now, key, ofHotKey)
+				return x.refused.of(key, ofHotKey)
 			}
 		}
 		return 0

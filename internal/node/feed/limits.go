@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/data/item"
@@ -84,11 +85,13 @@ type refusals struct {
 	sparedRanks int
 	event       *wire.Preparation
 	crowded     bool // half of the room is taken, and the rest is kept from announced keys and the table's hot ones
-	rations     map[string]*ration
+	// rations are the changes that each key with a long queue may yet take before the next review. A flood that was
+	// let in for all that time would come in pulses, each of which holds up the table's other writers.
+	rations map[string]*atomic.Int64
 }
 
 // of takes a write to a key of the index. One that a hot key of the table makes ranks as an announced key's, whichever key it feeds.
-func (r *refusals) of(now time.Duration, key item.Key, ofHotKey bool) wire.Refusal {
+func (r *refusals) of(key item.Key, ofHotKey bool) wire.Refusal {
 	hash := r.seed.Hash(key)
 	announced := r.event.NamesKey(hash, key)
 	var spared bool
@@ -102,7 +105,7 @@ func (r *refusals) of(now time.Duration, key item.Key, ofHotKey bool) wire.Refus
 	if cause := r.keys[string(key)]; cause != 0 {
 		return cause
 	}
-	if ration := r.rations[string(key)]; ration != nil && !ration.take(now) {
+	if ration := r.rations[string(key)]; ration != nil && ration.Add(-1) < 0 {
 		return wire.Refusal_HOT_KEY
 	}
 	if spared {
@@ -112,11 +115,6 @@ func (r *refusals) of(now time.Duration, key item.Key, ofHotKey bool) wire.Refus
 	}
 	cause, _ := r.partitions.Get(hash)
 	return cmp.Or(r.lateKeys[string(key)], cause)
-}
-
-// ranOut reports whether a key has had no room, or has used up its ration. It accepts nil.
-func (r *refusals) ranOut(key string) bool {
-	return r != nil && (r.keys[key] == wire.Refusal_HOT_KEY || r.rations[key] != nil && r.rations[key].ranOut.Load())
 }
 
 func (l *lane) isLate(now time.Duration) bool {
@@ -147,16 +145,13 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog, tablesInde
 	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
 	late, room := survey(now, b), b.roomBytes()
 	promptRoom := max(room, promptBytes/tablesIndexes)
-	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}, lateKeys: map[string]wire.Refusal{}, rations: map[string]*ration{}}
+	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}, lateKeys: map[string]wire.Refusal{}, rations: map[string]*atomic.Int64{}}
 	r.sparedRanks = ls.reviewDemand(now, b, late)
 	r.demand, r.event = ls.demand, ls.event
 	full := ls.fullness(now, b, late.weight)
 	r.crowded = r.demand != nil && full >= 0.5
 	longestAllowed := 2 * shortQueue * (1 - full) // from half full on, that is ever shorter
 	for _, l := range b.lanes {
-		if ls.refused.ranOut(l.key) {
-			l.floodedUntil = now + keyLag
-		}
 		switch o := b.outlets.at(l.hash); {
 		case l.bytes > max((promptRoom-b.bytes)/2, leastKeyBytes):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
@@ -168,7 +163,8 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog, tablesInde
 			}
 		case float64(min(l.weight, shortQueue)) <= longestAllowed:
 			if l.weight > shortQueue {
-				r.rations[l.key] = &ration{changes: late.room(now, o, l) * float64(l.changes.Len()) / float64(l.weight), since: now, spread: now < l.floodedUntil}
+				r.rations[l.key] = new(atomic.Int64)
+				r.rations[l.key].Store(int64(late.room(now, o, l) * float64(l.changes.Len()) / float64(l.weight)))
 			}
 		case l.rest > 0:
 			r.lateKeys[l.key] = wire.Refusal_HOT_KEY

@@ -96,7 +96,7 @@ func (j *writeJob) handOut() {
 	}
 	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
 	j.basis.DisksFull = !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL)
-	j.basis.Backlog = l.g.table.feeder.Backlog(l.s.now)
+	j.basis.Backlog = l.g.table.feeder.Backlog()
 	for i := range j.items {
 		it := &j.items[i]
 		if it.item.Key = it.queue.place; st.Transactions != nil || it.queue.locking > 0 {
