@@ -24,6 +24,7 @@ wrong answers don't suffer from that. Latencies do.
 - [announcements](announcements.md): an owner names a surge's keys, in place of a better classifier
 - [ranking](ranking.md): one queue by rank, and a cutoff from demand, in place of the exemptions for waiting
 - [pools](pools.md): suspects get seats once a pool is seen to be full, against fixed seats, one cap and two other signs
+- [what-floods-cost](what-floods-cost.md): controls for a flood on an index's key, a hot item's transactions and batches, one cure and two that lost, and what stands in the way
 - [three-rules-for-bystanders](three-rules-for-bystanders.md): what a hot key causes is its cost, its refusals are no evidence, and nobody is refused while there is room
 - [slow-crowds-with-pools](slow-crowds-with-pools.md): a short baseline counts for less as its key strays, against other thresholds and other orders of seats
 - [hot-items](hot-items.md): within a hot key, a flooded item pays before the others

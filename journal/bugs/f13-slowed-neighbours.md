@@ -1,7 +1,7 @@
 # F13: floods slow the requests beside them
 
 This bug is partly mended. Bystanders' p99 should rise at most 1.1 to 1.2 times. It rose about twice under the tournament's `retries`, and 6 to 13 times beside another table's `batches`.
-[Performance](../../docs/performance.md) has the present figures.
+[Performance](../../docs/performance.md) has the present figures, and [a later look](../what-floods-cost.md) at indexes, transactions and batches corrects some of the guesses below.
 
 Those here are from a 32-core virtual machine that ran nothing else, with 2 to 4 s of calm, 6 s of surge and seed 31. Each is one run, and **one build's runs differ by a third**, so they chose what to keep and prove little more.
 Times are the p99 of bystanders' reads in the surge, where the calm's is 2 to 3 ms.
