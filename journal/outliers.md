@@ -55,10 +55,22 @@ Those are refusals for each of two seeds, with steps of 125, 350 and 750 ms. A c
 - Counting all replies made a node that refused stale requests seem to gain, and it kept the widest windows. Only what is served counts.
 - A first step of 125 ms added no whole place to a window of two.
 - When any waiting call counted, a table far over its budget kept its nodes in trials, by the noise of a hundred answers a second.
-- With trials during a surge, bystanders waited long in 2 seeds of 32, twice over. Hot keys fill whatever room there is, so a window that refuses them neither asks for leeway nor uses it. **So a tournament's leaders get none while it lasts.**
+- With trials during a surge, bystanders waited long in 2 seeds of 32, twice over. Hot keys fill whatever room there is, so a window that refuses them uses no leeway, and asks for none within 6 s of that, or while any ranked key waits. **So a tournament's leaders get none while it lasts.**
 - In the model of 25 routers, delays of 250 and 350 ms now refuse nobody. At 600 ms it took about 12 s to find the gain, with earlier constants.
 
 **Cost.** In a true overload that loses no packets, answers take 250 ms longer for a second: twice at first, and then every 17 s. The slowest 2% of refusals took 83 to 136 ms in six seeds, and 54 to 114 before. Each end of a stream makes four more system calls a second while it sends. Off Linux no loss is known, so trials go unguarded.
+
+## The scorecard
+
+With nothing announced, nine fresh seeds of all 48 shapes refused 206 bystanders before and 221 after, and 8,521 and 8,931 took over a second. The failovers, `stalling`, `backlog` and `round-ends` had the same refusals, long waits and p99. That was before trials were barred for 6 s after a surge, which 36 seeds of the full links then called for.
+
+| refused; over a second | before | trials unless hot keys wait | **as it was kept** |
+|---|---|---|---|
+| `links-neighbours`, 36 seeds | 78; 6,580 | 132; 8,480 | 103; 7,000 |
+| `links-players`, 24 seeds | 31; 1,588 | 46; 1,674 | 31; 1,590 |
+| `links-routers`, 24 seeds | 513; 12,170 | 518; 11,810 | 513; 12,170 |
+
+The first row may still be a little worse: its sets of twelve seeds refused 23 to 31 before, and 24 to 49 now. The announced tables were not run.
 
 ## What stands in the way
 
