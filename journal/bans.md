@@ -57,17 +57,21 @@ On one 32-core machine, with `bench tournament --openings 1 --warm-up 1s --calm 
 - **A throttle is 7 to 20 times quicker**, and the cluster saves 0.7 to 2 cores. Hot keys got 97 to 103% of their room.
 - **Bystanders' ratios miss their targets** of 1.2, 1.25 and 1.35, `twice` narrowly. But so does the build that never asks, so what is left on one machine is not the questions. One opening a run is too few to tell these rows apart.
 
+**Packets** at the hottest leader, with ten attempts under applications' own IDs, fell from 2.7 to 3.4 times those of the build that never asks to [1.4 or 1.5](rationed-inquiries.md#second-series). With SDKs' IDs and ten attempts bans gain nothing, since most throttles are retries'. In one run of `write-storm` on eight routers, with a budget of 800 and 12 hot keys, they were 1,120 against 1,030, or 1.09 times. All those are of early builds.
+
 ## What failed
 
 - **A merge dropped the right side's bans**, since they were pruned by the left's range before that had grown. The property test found it in its first run, and so did four families of the simulation's seeds.
 - **A ban kept hot keys from the room of a split**, for 1.45 s where 1 s is promised. Now none is made in a partition's first 1.5 s at its ceiling.
 - **Keys that were barely over a budget got bans**, which saved a few questions a minute. A ban must now save 10 a second.
 
-An independent check on real processes then found these, and no wrong answer:
+An independent check on real processes then found these. It met no wrong answer in 214,000 unasked throttles under faults.
 
 - **Clients that retry each call until it is stored** all end up in banned lots. They got half of the budget, and after a surge their key never recovered. We had reasoned that the falling demand would open the ban, and overlooked that it then closes again. Now a ban under which writes stop coming is not renewed for a minute.
 - **A hundred such clients beside a flood starved**, with 32 paroles among them. Now the 65th plea ends the ban for a minute. Their median was then 3.1 s.
 - **The next leader of an idle partition throttled a key that had cooled 30 s before.** Only the old leader knew that the clock had moved on. Now a ban's end is logged.
+- **A late copy hung its leader**, and the next copy the next one. A merge into a partition whose clock lagged had set an old term's end to zero, which one check took for no ban and another didn't. The write went round between them.
+- **Lots could go unsearched**, which it found by reading, and which would have been a wrong answer. The leader went by the log to tell which lots had stayed closed, but the log joins old terms over their gaps. It now goes by its own terms. The property test had missed this: it takes three terms in one second.
 - **A slow clock was shut out**, which is [partly open](bugs/h1400-a-slow-clock-after-a-ban.md).
 
 ## Tied retries
@@ -96,6 +100,7 @@ We had the leader [check those itself](../experiments/tied-retries), to spare th
 
 - SDKs' retries under the SDK's ID, transactions, and a flood over more than eight items of one key are still asked about.
 - An item with over 4,096 results in the wanted lots gets a narrower ban, or none, until those expire. That is any that was steadily written a few times a second before its surge, or a long surge whose share swings widely. We didn't measure how long a ban lasts.
+- A dozen callers that retry until they are stored, beside a flood, wait 6.2 s at the median for their paroles. Without bans they waited 2.1 s.
 - One slow clock among a table's clients turns its bans off.
 - A ban adds up to about 80 bytes to its partition's state for 41 minutes. Two partitions don't merge while they have over 128 between them.
 - A client could choose IDs that draw low lots. Its writes would pass the routers, and the leader would still ration them.

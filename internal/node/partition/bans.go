@@ -118,7 +118,7 @@ func joinBans(left, right *wire.PartitionState) {
 	if theirs == nil {
 		return
 	}
-	onLeft := func(ms uint64) uint64 { return uint64(max(int64(left.ClockMs+ms-right.ClockMs), 0)) }
+	onLeft := func(ms uint64) uint64 { return uint64(max(int64(left.ClockMs+ms-right.ClockMs), 1)) }
 	if theirs.WaryUntilMs != 0 {
 		theirs.WaryUntilMs = onLeft(theirs.WaryUntilMs)
 	}

@@ -85,7 +85,7 @@ func (b *bans) renew(wishes []*heat.BanWish) {
 			continue
 		}
 		e := b.open(bannedItem{w.Hash, w.Item})
-		step, due := e.plan(now, wire.FirstLotOf(w.Share), signed, ban.ClosedFrom(clock))
+		step, due := e.plan(now, wire.FirstLotOf(w.Share), signed)
 		if !due {
 			continue
 		}
@@ -139,15 +139,16 @@ type banStep struct {
 	from  uint32
 }
 
-// plan returns the item's next term, if one is due. ClosedFrom is that of its ban so far.
-func (e *banning) plan(now time.Duration, from uint32, signed int64, closedFrom uint32) (step banStep, due bool) {
+// plan returns the item's next term, if one is due.
+func (e *banning) plan(now time.Duration, from uint32, signed int64) (step banStep, due bool) {
 	if now < e.restUntil {
 		return step, false
 	}
 	if n := len(e.terms); n > 0 && e.terms[n-1].SignedUntilS >= signed && max(from, e.floor) >= e.terms[n-1].FromLot/2 {
 		return step, false
 	}
-	e.listedFrom = max(e.listedFrom, closedFrom)
+	// Only its own terms show which lots have been closed throughout. The logged ones may have been joined over a gap.
+	e.listedFrom = max(e.listedFrom, (&wire.BanHint{Terms: e.terms}).ClosedFrom(int64(now)))
 	search := partition.DrawSearch{Hash: e.hash, From: max(from, e.floor), To: e.listedFrom, Most: maxListed - len(partition.DrawsFrom(e.stored, e.listedFrom))}
 	if e.listedFrom == wire.Lots || now-e.searched >= paroleFor && (len(e.paroles) > 0 || e.floor > 0) {
 		search.From, search.To, search.Most, e.searched = from, wire.Lots, maxListed, now

@@ -74,7 +74,7 @@ func (b *bans) onClock(at time.Duration) int64 {
 // turnsAway reports whether it has answered a write.
 func (b *bans) turnsAway(c *call) bool {
 	switch v, s := b.judge(c), b.l.s; {
-	case v.untilMs == 0:
+	case !v.stopped && v.untilMs == 0:
 		return false
 	case v.stopped && b.onClock(s.now-banEcho) > int64(v.untilMs):
 		reply := s.stats.refusal(wire.Refusal_BUSY, barRetry)

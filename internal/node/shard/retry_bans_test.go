@@ -208,6 +208,49 @@ func TestTheNextLeaderOfAnIdlePartitionKnowsThatABanHasEnded(t *testing.T) {
 	st.wantServed(st.inUpperLots(1, true))
 }
 
+// The log joins old terms, so it can show lots as closed that have been open meanwhile.
+func TestLotsThatWereOpenForAMomentAreSearchedAgain(t *testing.T) {
+	st := newBanStage(t)
+	until := func(ms time.Duration) { st.run(st.now.Truncate(time.Second) + ms*time.Millisecond - st.now) }
+	ban := func(share float64) { st.ban("a", 1, share); st.run(time.Millisecond) }
+	until(1000)
+	ban(0.95)
+	until(500)
+	ban(0.2)
+	ban(0.7)
+	st.actors["b"].stuck, st.actors["c"].stuck = true, true
+	until(990)
+	ban(0.87)
+	until(1010)
+	write := st.inUpperLots(1, false)
+	for wire.ShareFrom(wire.LotOf(drawOf(write))) < 0.88 || wire.ShareFrom(wire.LotOf(drawOf(write))) > 0.94 {
+		write = st.inUpperLots(1, false)
+	}
+	sent := st.send("a", write)
+	st.run(time.Millisecond)
+	st.actors["b"].unstick()
+	st.run(10 * time.Millisecond)
+	if ban(0.95); sent.reply.GetStatus() != wire.Reply_DONE || st.deniedUnasked(write) {
+		t.Errorf("it got %v, and the hint is %v", sent.reply, st.hint(1))
+	}
+}
+
+func TestABanThatEndedBeforeItsNewPartitionsClockBeganStillRefuses(t *testing.T) {
+	st := newSplitStage(t, "a", "b", "c")
+	st.banFor(2*time.Second, 200)
+	copied := st.inUpperLots(200, true)
+	st.run(time.Minute)
+	st.do(st.increment(200))
+	st.handOver(1, "b") // which loses the idle left side's minute
+	st.order(1, mergeOp())
+	if st.run(5 * time.Second); st.holder("a", 1) != st.holder("a", 200) {
+		t.Fatal("they didn't merge")
+	}
+	if reply := st.ask(st.leader(200), copied); reply.GetStatus() != wire.Reply_REFUSED {
+		t.Errorf("got %v", reply)
+	}
+}
+
 func TestSlowClocksAreServedSoonAfterASurge(t *testing.T) {
 	slowBy := func(write *wire.Request, d time.Duration) *wire.Request {
 		write.SignedMs -= d.Milliseconds()
