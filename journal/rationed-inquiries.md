@@ -85,6 +85,19 @@ The storm that starved the first mix's pools now leaves their bystanders a media
 
 **Where the ration alone misses 1.6.** With eight routers and one address, 1,000 to 1,600 packets still only inquire, since nothing may wait or be refused. With 40 game servers' addresses, the simulation's eight routers sent 1,138 packets in all, against 3,205 before and the control's 485. With 32 routers, those packets are down to 400 to 550. The rest are the followers' answers to entries of denials, about 650, and 140 to 350 retries that are forwarded in their denial's second, only to be refused. Entries of 64 denials in place of 8, with no early pings, saved the first mix 200 of the former, and made a throttle about 3 ms slower. That was left out.
 
+### With two routers
+
+The ration isn't meant for these, and gains nothing there. The targets for bystanders' p99 over the calm were 1.25 in `write-storm` and 1.35 in `retries`, and **both are missed**. The presets ran at their usual budgets, side by side on 16 cores each, with two short openings:
+
+| | `write-storm` | `retries` |
+|---|---|---|
+| Before | 17 (the host held it up), 2.6, 2.4 | 2.6, 4.6, 5.0 |
+| The ration alone | 5.0, 2.6, 2.2 | 4.5, 5.0, 7.2 |
+| Bans alone | 2.2, 1.8, 1.6 | 3.9, 4.2, 4.0 |
+| Both | 2.5, 2.4, 1.7 | 4.4, 4.6, 4.6 |
+
+Sixteen cores are too few for `retries`: its throttles took 75 to 170 ms in every build. The ration's rows are about a tenth worse than those without. But each ran second, and they are worse even where bans leave it next to nothing to do, so we suspect the order.
+
 ### Each part by itself, in the simulation
 
 One leader has 200 routers, 6,000 ordinary requests a second and a round trip of 8 ms, and refuses 7,500 writes a second from 100 pooled game servers. That is about a hot leader at full size. This is one seed, and packets are those that routers sent.
