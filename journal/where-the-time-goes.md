@@ -306,3 +306,7 @@ CPU is within 1.3 times its limit, and the typical request within 2.5 times the 
 | Reads in the surge | 2.75, 2.58, 2.87 | 2.18, 2.24, 2.28 |
 | Writes in the calm | 4.48, 4.21, 3.97 | 3.22, **4.37**, 3.90 |
 | Writes in the surge | 4.63, 3.60, 4.55 | 3.44, 3.05, 3.61 |
+
+## One cell with 200 routers
+
+One machine's rig has no real network, and can't hold 200 routers. So: on one cell of 60 nodes behind 200 routers, does a tournament slow bystanders as it did at full size, and what do bans and the ration each take off that? A tenth of the load gives each hot leader its true rate, and each router its true share of it. The full size is run only if this passes.
