@@ -310,3 +310,5 @@ CPU is within 1.3 times its limit, and the typical request within 2.5 times the 
 ## One cell with 200 routers
 
 One machine's rig has no real network, and can't hold 200 routers. So: on one cell of 60 nodes behind 200 routers, does a tournament slow bystanders as it did at full size, and what do bans and the ration each take off that? A tenth of the load gives each hot leader its true rate, and each router its true share of it. The full size is run only if this passes.
+
+Bans and the ration left the median at 1.7 times the calm's. So a second question: what do the hot leaders then spend their time on, and how much of that rise comes with no throttle at all, from the hot requests that are served?

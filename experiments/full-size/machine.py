@@ -29,6 +29,7 @@ p.add_argument("--starve", type=int, default=0, help="withhold most of the CPU o
 p.add_argument("--ignore-readyz", action="store_true", help="keep each generator on its router, though that stands aside")
 p.add_argument("--sdk-ids", action="store_true", help="give writes only the IDs that an SDK sends by itself")
 p.add_argument("--retries", type=int, default=9, help="of a hot key's client")
+p.add_argument("--overload", type=float, default=2, help="the tournament's traffic, over its table's budget")
 a = p.parse_args()
 
 WARM_UP, CALM, SURGE = 24, 15, 15
@@ -216,7 +217,7 @@ def bench(n, step, *flags, **more):
     spares = [routers[(n + 1 + k * (len(routers) // 7 or 1) + k) % len(routers)] for k in range(6)]
     size = {"tables": 30000 * a.share, "total-partitions": 100000 * a.share, "rate": 1400000 * a.share * a.load, "budget": 160000 * a.share * a.load}
     with open(os.path.join(work, f"bench-{n}.log"), "a") as log:
-        subprocess.run([a.bench, "bench", "fleet", *(f"--{k}={round(v)}" for k, v in size.items()), "--ceiling=10000", "--overload=2", "--endpoints", routers[n],
+        subprocess.run([a.bench, "bench", "fleet", *(f"--{k}={round(v)}" for k, v in size.items()), "--ceiling=10000", f"--overload={a.overload}", "--endpoints", routers[n],
                         "--spares", ",".join(spares), *["--readyz", ",".join(map(metrics_of, [routers[n], *spares]))] * (step == "play" and not a.ignore_readyz),
                         f"--machines={len(routers)}", f"--machine={n}", *flags], stdout=log, stderr=log, env=dict(env, GOMAXPROCS="2", **more))
     took(step)
@@ -271,11 +272,11 @@ try:
     seen["periods"] = {"calm": start + WARM_UP, "surge": surge, **{name: surge + s for name, s in FAULTS.items()}, "end": surge + LENGTH}
     for m in members if role != "control" else []:
         beside(m.watch, start + WARM_UP, surge + LENGTH)
-    if role == "control" or members and rank % 12 == 0:
+    for m in members if role == "storage" and a.storage < 30 else members[:1] if role == "control" or rank % 12 == 0 else []:
         for name, when in seen["periods"].items():
-            at(when - 1, members[0].keep, name + ".metrics", "/metrics")
+            at(when - 1, m.keep, name + ".metrics", "/metrics")
         for name in ("calm", "surge"):
-            at(seen["periods"][name] + 5, members[0].keep, name + ".cpu", "/debug/pprof/profile?seconds=8")
+            at(seen["periods"][name] + 5, m.keep, name + ".cpu", "/debug/pprof/profile?seconds=8")
     if "machine" in FAULTS and role == "storage":
         at(surge + FAULTS["machine"] - 4 + 2 * random.random(), lose_if_hottest, f"bench-{base36(start)}-1-tournament")
     if "zone" in FAULTS and role == "storage" and rank % 3 == 2:
