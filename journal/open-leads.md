@@ -8,26 +8,23 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 
 **Fixed only in part**
 
-- D1100: a table that is deleted before its turn is named, and the set is incomplete. Copying it out of turn would save its items. One that is deleted in the second before the set lists its tables isn't named.
-- D1106: `restore-all` names the tables that it had restored earlier, and still succeeds, even if they have been written to. Failing needs partitions to report their first write. The finder's script still fails.
-- D1123: a standby that is restored to a time is `stale`, so `promote` warns. It still opens a half-copied table. D1125 has no test. D1031 was mended in the runbook only.
-- D1240 brings D281 back: a failed set of 30,000 tables leaves as many backups, with no way to delete them together.
-- D1103: if no partition with a mark answers, a clone still inherits the original's whole past.
+- D1100: a table that is deleted in the second before a set lists its tables isn't named. D1031 was mended in the runbook only.
+- D1106 relies on nodes' reports, so it misses a write just after an election, or on a node that is cut from control. D1246 relies on the last 100,000 tombstones, and on few after a lost catalog.
+- D1103 and D1244: if no partition with a mark answers, a clone still inherits the original's whole past. Snapshots from below level 6 still hide the original.
+- D1484: `--at latest` passes over a newer set of a cluster that is listed as another, even if that began from the lost one's snapshots. A rebooted cluster's set shows an ID that `backups --clusters` doesn't list. Nobody else has checked D1486's fix, or the two changed expectations of `TestAStalledHistoryDoesNotKeepANewerSetOut`.
 - D1000: only routers refuse an overruled replica. A node that asks a transaction's anchor could hear one. After a salvage and a lost catalog, the two lost disks alone served stale strong reads until the other nodes returned.
-- `restore-all --at latest` of a lost cluster whose shipping had stalled succeeds at that old time, and keeps a newer set out.
+- D1133's 400 with an unknown outcome fits none of the documented outcomes. If an SDK corrects its clock and succeeds, a long-held copy of its early attempt can apply again (reasoned).
+- A misfit transaction's mismatch gets no bar, so it could commit in a table that is made again with other keys. A disputed item's index entry under a key that no copy has is neither marked nor removed. An index that is added to a live table may fill disks as H1510 does.
 
-**Failed once, on a machine with five times its load**
+**Tests**
 
-- `TestEveryFeatureWorksAcrossAnyOneCutLink`, with one link from a node to a router cut: a split was made, and for 90 s the router couldn't record or find that. Eight more runs passed, and so did 36 splits under that cut on each of 0.5 and this build. It was not traced, and may be a real hang.
-- `TestTorture/a_member_stays_down`: after a power cut, control did not see a node's partitions all caught up in time. Drains moved 356 replicas meanwhile.
+- `.ci/run --record` would put `TestTheMeasuredJobsFit35MinutesOn32Cores` over its limit. About 240 jobs have no recorded cost.
+- Seed 5196 once had 1.6 s without a write, against a limit of 1.5, when [the rule for thin keys](thin-keys.md) had reshuffled it. Its leader's death took 0.9 s to notice, and the next leader had a slow disk and the key's backlog. That is near F139, and was not fixed.
+- No test checks any longer that `httpd` leaks no bytes of unread responses.
 
-**Failed once, in the whole check**
+**At 30,000 tables**
 
-- `long/e2e/TestTorture`, seed 1: two of 1.68 million operations, both transactional reads, were answered in 5.01 s and 5.10 s, against a limit of 5 s. No answer was wrong. They fell in five seconds of `dead-until-replaced` in which every kind of call slowed at all three routers, and throughput fell tenfold. The test is unchanged.
-  - The likeliest cause is the machine. `vmstat` showed 16 to 19% of stolen time later in that run, and most busy jobs took 1.5 to 2 times the CPU that `.ci/costs` records. This one took 1.6 times. Run once more, alone and with the same seed, it passed in 302 s, where the failing run took 483 s. That proves no cause: 0.5 was not run beside it.
-  - A wrong guess: that the dead node's restart caused the stall. It came four seconds after the stall had ended.
-  - The slowest calls of most ten-second spans took 2 to 4 s, so the limit has little slack on a slow machine.
-- That run took 48 minutes. It found 244 jobs without a line in `.ci/costs`, which get more cores than they need: run `.ci/run --record` on a quiet machine.
+- After one zone's outage of a minute, [a cell stayed four times slower](many-tables-on-one-cell.md#what-broke-or-looked-wrong), with more peers for each node. The cause is not traced. `restore-all` takes 9 to 14 minutes however small the tables are.
 
 **Bystanders**
 
@@ -44,9 +41,9 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 - A laptop's sleep leaves `dev`'s clock late until `trust-clocks`. A disputed clock has no metric of its own. The simulation gives every node the true clock, so it never reaches a guess or a lead.
 - Below level 6, a deletion still waits only 5 s. While control is elected with the store down, even a table without a first copy waits.
 - The audit of the store looks for bases, and not for files of changes, and takes five days for 30,000 tables. Links of 0.5 have no spare. `status --check` passes with the store unmounted, if nothing uses it.
-- Tombstones are never deleted. `ListExports` without a table lists all of `transfers/` for each page. Sets of 30,000 real members have not been timed. `Bucket.Names` and `Source.Find` could be one.
+- Tombstones are never deleted. `ListExports` without a table lists all of `transfers/` for each page. `Bucket.Names` and `Source.Find` could be one.
 - If a set's list is missing after an election, the schedule stops until it is deleted. `startJobs` never resets `refusedSince`. A full store is never pruned.
-- Nothing ties a prefix to a key, so an import of a wide prefix takes any tenant's exports under it. An import is `COMPLETED` with items missing for a record with two `Item` keys, and for a CSV of one column whose line ends differ. A gzipped file among plain ones gives a wrong count of errors. A name that isn't UTF-8 holds an import up.
+- Nothing ties a prefix to a key, so an import of a wide prefix takes any tenant's exports under it. A gzipped stretch within a plain file gives a wrong count of errors.
 
 **Elsewhere**
 
@@ -55,10 +52,9 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 - Restarts keep a stream's records beyond a quarter more than the retention. Past 12 reshapes and a leap of hours, `TRIM_HORIZON` could skip young rows. The simulation's check of readers now lets them skip expired rows.
 - D1131: a held attempt still passes if it is dated over 2 s after every throttled one, and a restored table has no denials. `refuseUnlessSeen` throttles unchecked when the router rejects the key or the ID.
 - The property test of denials sends lone writes: no transactions, batches or routers. A token's claim is given up after 250 ms, which is less than a failover after a pause.
-- A plain import into a cluster of 0.5 still applied a UUIDv7 twice, once (D1121).
-- A cutover can't check its right to `UpdateTable` at DynamoDB beforehand. A killed follower leaves `ready`, and `promote` doesn't warn while an index is made again. A second child shard that is listed late, and 300 tables, were not tried.
+- A cutover can't check its right to `UpdateTable` at DynamoDB beforehand. `promote` doesn't warn while an index is made again. A second child shard that is listed late, and 300 tables, were not tried.
 - `found --nodes N` with too small an N can still found a second cluster. With an empty catalog, the first node to report decides which founding is recovered.
-- D1011 marks no dispute from before level 6, and none in an index that is made meanwhile. A first copy that hangs without failing pages nobody.
+- D1011 marks no dispute from before level 6. A first copy that hangs without failing pages nobody.
 - `docs/streams.md` promises that lowering the retention frees room at once, which H1022 breaks. The manual has grown by 1,600 words, half of them known issues. The gates of level 5 [could be deleted](level-6.md).
 - The list of bugs gave `replica/yield.go` as a cause of D1000, which needed no change, and missed the flat queue's part in F1005. Of errors that most clocks share, more than the one at the start has stayed: a slew, and steps under 0.9 s.
 
@@ -111,7 +107,7 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 ## Recovery, exports and on-demand tables
 
 - Recovery raises bystanders' p99 1.1 to 1.2 times, against 1.1, and 1.4 in a surge's first 2 s even with the store down. The cause is unknown. What a backlog's haste and [D780's rows](bugs/README.md) cost is not timed.
-- Not run: an outage of an hour, 30,000 real tables, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
+- Not run: an outage of an hour, pruning that expires anything on real processes, two live clusters on one store, a remote store's speed, and exports' and imports' speed. A partition of 1 GB that has all changed is read 11 times, which on a slow store may miss the target of 2.5.
 - No other program has read our Ion, and no file of DynamoDB's has been imported. The reader and writer are our own, since the module proxy refused Amazon's library.
 - An election restarts the bases that are being made. Nothing notices a lost file before a restore, or prunes a dead cluster's.
 - `restore-all` can't check control's date of a table's creation for the time before a manifest first listed the table. It [names such a table](bugs/d940-restore-all-forgets-a-table-without-a-base.md), and succeeds.
