@@ -312,3 +312,9 @@ CPU is within 1.3 times its limit, and the typical request within 2.5 times the 
 One machine's rig has no real network, and can't hold 200 routers. So: on one cell of 60 nodes behind 200 routers, does a tournament slow bystanders as it did at full size, and what do bans and the ration each take off that? A tenth of the load gives each hot leader its true rate, and each router its true share of it. The full size is run only if this passes.
 
 Bans and the ration left the median at 1.7 times the calm's. So a second question: what do the hot leaders then spend their time on, and how much of that rise comes with no throttle at all, from the hot requests that are served?
+
+A third question comes before the full size: do the changes to windows and slow nodes, which have met only models, hold on real machines at the whole rate, and through the faults? One cell with 20 routers answers that.
+
+## The fifth run
+
+Only the full size has shown bystanders refused in the calm, and has 32 hot leaders on hosts of every quality. So: on the same 253 machines, what does a tournament cost bystanders in 0.5 and in this release, at a third of the rate and at all of it? And which nodes and causes lie behind the refusals that remain?
