@@ -14,6 +14,7 @@ wrong answers don't suffer from that. Latencies do.
 **The main job**
 
 - [heat](heat.md): which keys are hot, and how a player's burst is told from a flood
+- [thin-keys](thin-keys.md): letting fewer of a crowd's hot requests through, only to be refused
 - [habits](habits.md): steady keys, against hot ones that were warm before or heat up slowly
 - [starvation](starvation.md): a backlog must shut out no key, even a hot one
 - [admission](admission.md): leaders spend the budget, against routers that lease it

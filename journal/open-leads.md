@@ -19,7 +19,7 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 **Tests**
 
 - `.ci/run --record` would put `TestTheMeasuredJobsFit35MinutesOn32Cores` over its limit. About 240 jobs have no recorded cost.
-- Seed 5196 once had 1.6 s without a write, against a limit of 1.5, when [the rule for thin keys](thin-keys.md) had reshuffled it. Its leader's death took 0.9 s to notice, and the next leader had a slow disk and the key's backlog. That is near F139, and was not fixed.
+- With [the patch for thin keys](thin-keys.md#why-it-didnt-land), seed 5196 shows 1.6 s without a write after one fault. The cause is not in the patch.
 - No test checks any longer that `httpd` leaks no bytes of unread responses.
 
 **At 30,000 tables**
