@@ -108,10 +108,7 @@ func TestNoPlayerWhoReturnsIsRefusedBesideACrowdOfHotKeysThatFillsTheLinks(t *te
 }
 
 func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
-	// About a quarter of all seeds refuse one, and which ones changes with the code. Any other failure still counts.
-	if knownbug.Fails(t, "F1", `, 1 times: a bystander is not refused`) {
-		return
-	}
+	// About a quarter of all seeds refuse one, which the test above shows. Which ones changes with the code.
 	t.Parallel()
 	r := playPlayersWhoReturn(t, 0, OpenBug("F1", 40, NotKeptWaiting))
 	for _, class := range []Class{Cold, Burst} {
