@@ -74,6 +74,8 @@ An independent check on real processes then found these. It met no wrong answer 
 - **Lots could go unsearched**, which it found by reading, and which would have been a wrong answer. The leader went by the log to tell which lots had stayed closed, but the log joins old terms over their gaps. It now goes by its own terms. The property test had missed this: it takes three terms in one second.
 - **A slow clock was shut out**, which is [partly open](bugs/h1400-a-slow-clock-after-a-ban.md).
 
+A second check found that [a clock 2 s slow starved](bugs/h1401-a-slightly-slow-clock-starves.md) in a lot that had opened again. The joined past term stopped it, and it never pleaded. Now the leader paroles it without a plea.
+
 ## Tied retries
 
 Under an application's own ID and no SDK's count, a retry in its denial's second can't be told from a copy, and must be refused. Bans keep the banned lots' retries from the leader. But all attempts of a call in an open lot are sent, so each first attempt that the leader refuses still brings several tied ones.
@@ -101,6 +103,7 @@ We had the leader [check those itself](../experiments/tied-retries), to spare th
 - SDKs' retries under the SDK's ID, transactions, and a flood over more than eight items of one key are still asked about.
 - An item with over 4,096 results in the wanted lots gets a narrower ban, or none, until those expire. That is any that was steadily written a few times a second before its surge, or a long surge whose share swings widely. We didn't measure how long a ban lasts.
 - A dozen callers that retry until they are stored, beside a flood, wait 6.2 s at the median for their paroles. Without bans they waited 2.1 s.
+- At 2.5 times the budget, the second check saw half of the retrying calls with right clocks wait 6 to 9 s. On 0.5 the worst was 1.3 s, in one run.
 - One slow clock among a table's clients turns its bans off.
 - A ban adds up to about 80 bytes to its partition's state for 41 minutes. Two partitions don't merge while they have over 128 between them.
 - A client could choose IDs that draw low lots. Its writes would pass the routers, and the leader would still ration them.

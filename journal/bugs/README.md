@@ -619,6 +619,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H1510](h1510-a-restores-indexes-fill-the-disks.md) | a restored table's global indexes fill the disks, and other tables' writes are refused | open |
 | [H1380](h1380-the-consoles-faults.md) | the console hides long names, leaves out reasons, and shows a few wrong figures | open |
 | [H1400](h1400-a-slow-clock-after-a-ban.md) | a new client with a slow clock can't write an item that was lately hot | open |
+| [H1401](h1401-a-slightly-slow-clock-starves.md) | a clock that is 2 s slow starved on a banned item | fixed |
 | [H1520](h1520-weighing-the-store-is-a-data-race.md) | weighing the store was a data race, which ended a node under the race detector | fixed |
 **Found in 0.5: cutovers and standbys**
 

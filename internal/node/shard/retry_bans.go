@@ -16,13 +16,15 @@ const (
 	paroleFor, maxParoles = 10 * time.Second, 64
 	// A write that a ban stops this long after its end is a late copy, or has a slow clock. Its key may no longer be hot.
 	banEcho = 10 * time.Second
+	// A term is joined to the past ones when the next but one is logged, which is this long after its end or more.
+	joinedAfter = time.Second - banLead
 )
 
 // A parole lets one write through the terms that are made from now on, all of whose hints list it. Only this leader knows of it, which can only refuse more.
 type parole struct {
 	name   [16]byte
 	since  time.Duration
-	before *wire.Ban_Term // joins the terms that routers may have heard without it
+	before *wire.Ban_Term // joins the terms of its lot that routers may have heard without it
 	ended  bool           // it is still listed, until a search has shown whether it has a result
 }
 
@@ -81,7 +83,9 @@ func (b *bans) turnsAway(c *call) bool {
 		reply.BannedDate = true
 		s.reply(c, reply, 0)
 	case v.stopped:
-		if c.req.Pleads {
+		// Routers plead only for closed lots. In an open one, the joined past term keeps up with a slow clock for as long as the ban lasts.
+		// Writes that just missed a term's end need no parole, and a flood's would use them all up.
+		if c.req.Pleads || b.onClock(c.born()-joinedAfter) > int64(v.untilMs) {
 			b.parole(c)
 		}
 		s.refuse(c, wire.Refusal_HOT_KEY, heat.RetryAfter)
@@ -105,7 +109,9 @@ func (b *bans) parole(c *call) {
 	}
 	p := parole{name: c.writeName(), since: b.l.s.now}
 	for _, t := range b.termsOf(it) {
-		p.before = p.before.Join(t)
+		if wire.LotOf(wire.DrawOf(p.name)) >= t.FromLot { // or else the parole would close a lot that is open
+			p.before = p.before.Join(t)
+		}
 	}
 	e.paroles = append(e.paroles, p)
 }

@@ -186,6 +186,50 @@ func TestAWriteThatPleadsIsParoledAndStaysListed(t *testing.T) {
 	st.wantRefused(st.signedNow(idle), wire.Refusal_HOT_KEY)
 }
 
+// The log joins past terms into one, with the lowest lot that was ever banned and nearly the present date.
+func TestASlightlySlowClockIsParoledInALotThatHasOpenedAgain(t *testing.T) {
+	st := newBanStage(t)
+	slow := func(write *wire.Request) *wire.Request {
+		write = st.signedNow(write)
+		write.SignedMs -= 2000
+		return write
+	}
+	st.ban("a", 1, 1)
+	st.banFor(5*time.Second, 1)
+	own, sdk := st.inUpperLots(1, false), st.inUpperLots(1, false)
+	copied := slow(own)
+	st.wantRefused(copied, wire.Refusal_HOT_KEY)
+	sdk.Attempt = 1
+	st.wantRefused(slow(sdk), wire.Refusal_HOT_KEY)
+	sdk.Attempt = 2
+	st.wantServed(slow(sdk)) // its parole doesn't hold it up
+
+	st.banFor(2*time.Second, 1)
+	st.wantRefused(copied, wire.Refusal_HOT_KEY)
+	st.ban("a", 1, 1)
+	st.run(time.Millisecond)
+	st.wantServed(slow(own))
+	if st.deniedUnasked(slow(own)) || !st.deniedUnasked(st.inUpperLots(1, false)) {
+		t.Errorf("its lot should be closed again to all others: %v", st.hint(1))
+	}
+	st.wantCount(1, 2)
+}
+
+func TestWritesThatJustMissATermsEndDoNotEndTheBan(t *testing.T) {
+	st := newBanStage(t)
+	st.run(st.now.Truncate(time.Second) + time.Second - st.now)
+	st.ban("a", 1, 0.5)
+	st.run(1010 * time.Millisecond)
+	for range maxParoles + 1 {
+		write := st.inUpperLots(1, true)
+		write.SignedMs -= 1000
+		st.wantRefused(write, wire.Refusal_HOT_KEY)
+	}
+	if st.banFor(time.Second, 1); !st.deniedUnasked(st.inUpperLots(1, true)) {
+		t.Error("the ban wasn't renewed")
+	}
+}
+
 func TestABanEndsWhenTooManyPlead(t *testing.T) {
 	st := newBanStage(t)
 	st.banFor(time.Second, 1)

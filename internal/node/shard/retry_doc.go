@@ -89,6 +89,7 @@ package shard
 //
 // All attempts of a call draw the same lot. A router therefore sends on a write that has kept coming for 5 s, and the leader
 // paroles it: later terms list it, and let it through. If too many plead, or the item's room goes unused, the ban is lifted.
+// A write that only a past term stops, by its date, is paroled without a plea.
 //
 // A slow clock's new write looks like a late copy. So no ban is made while routers report such a clock among the table's clients.
 //
