@@ -60,13 +60,18 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 
 ## The main job
 
-- **At full size, [the questions about throttled writes](where-the-time-goes.md#what-stands-in-the-way) probably slow bystanders fourfold** at a third of the rate. That is inferred from packets, and has no marked test of its own. The calm's refusals at the whole rate are not traced to a node. The rig's machines that keep profiles leave archives of over 250 KB. No test on real processes covers standing aside, and its doubling times have not run on a cluster.
+- **At the whole rate, 0.6 served less than 0.5 in the tournament** (95.6% against 98.2%), kept requests longer in routers, and gave hot keys about half as much, [in one run each](where-the-time-goes.md#the-fifth-run). The wait for a node that falls behind is the suspect. One node with an idle host refused thousands as unchecked, and was not traced. At a third of the rate, 0.6 had 16 unknown outcomes among bystanders in the calm, and 0.5 none. The peak and `retries` have not been timed on the final build. No test on real processes covers standing aside.
+- **Bans** end for a minute when clients retry until stored, or one request is dated over 5 s back. An item with over 4,096 results gets none, and surges of over a minute were not measured. Retrying calls can wait 6 to 13 s, where 0.5's worst was 1.3. They gain nothing for SDKs' retries, and tied retries in open lots are still forwarded. H1401's fix has had no independent check.
+- **The ration** gave 503s for 41% of an SDK retry storm's refusals on 32 routers. It has not met 0.5 on real processes under a surge. On two routers it was about a tenth slower once, which may be the order of the runs.
+- **Slow nodes:** the kernel's count of losses has not met a real lossy socket. `links-neighbours` refused 103 where it had 78, over 36 seeds. A node with slow shards passes its probe and relapses. Control never moves a partition that is over a third of a congested node's load.
+- **Tests that this work changed:** `TestAThinStreamsExcessIsRefusedAtOnceAndItsLineStaysBrief` plays a node that makes no trials, and would miss its limit with them (107 ms against 100). Marks of F1, F6 and F12 came off or moved with seeds' draws, and no fix. Nobody else has checked the simulation's `needsKeeper`, which now declines a few more empty disks.
+- The plan for bans covered only SDKs' first attempts, but `twice`, `retries` and `fleet` send applications' own IDs. Covering those brought H1400, which misses the aim that a slow clock is served within 10 s.
 - **A router on a poor host still falls behind** (F14). Among 600 nodes its lock is held for 80% of the time at 28,000 requests a second. Four loops on four cores have not been timed under a flood of handshakes. Routers give hot keys 40% of a window, so they refuse most once a round trip passes about 80 ms.
 - With [ambient lateness](ambient-lateness.md), bystanders' waits of over a second rose 5% in the scorecard's shapes with full links.
 - **A crash in a surge's first seconds can keep a bystander waiting for over 300 ms**, since [the new leader knows none of the old one's suspects](bugs/f841-a-new-leaders-first-tokens.md). The peak still refuses [a few writes of its busiest keys](bugs/f840-unreachable-with-no-fault.md) as `hot-key`.
 - Package `admission` is 14 lines smaller than in 0.4, but 16 lines have moved out of it. [No test reaches](admissions-parts.md#a-second-time-to-make-it-smaller) four of its rules: the flat queue at a ceiling, large suspects' line, and two conditions on refusing keys for a late node. CI plays no slow crowd at a budget of 10,000, where a deleted rule was missed.
 - **With pools, a few bystanders still wait over a second**: [2 of 1.3 million](slow-crowds-with-pools.md#results) at a budget of 2,000, and 9 in `heating600` at 10,000, whose baselines are young but not thin. A rule by their age needs shapes whose steady keys are old. Seats are blind behind a proxy for HTTP, to clients over about 2.5 ms away, and to the benchmarks' own game servers, which pick a router for each request. Batches, pages and transactions have no seats.
-- **A flood on an index's key** raises others' p99 4 to 6 times at a ceiling of 10,000, and large batches 1.7 to 2.1 ([F13](bugs/f13-slowed-neighbours.md#at-productions-ceiling-three-times-each)). Two designs together reached 2.6 for the flood, but hold connections or refuse bursts. Two for batches gained nothing beyond the noise.
+- **A flood on an index's key** raises others' p99 3.2 to 3.7 times, a hot item's transactions 1.5 to 1.9, and batches 1.8 to 2.0 ([what floods cost](what-floods-cost.md)). A refused batch's JSON is scanned twice, which is a quarter of a router's CPU in that flood.
 - **The peak is about 1.8 times etcd's, and production's shape has gained nothing.** Sockets, syncs and scheduling are 60% of the nodes' CPU there. At the peak 1.5 of nine cores [wait for the gaps between batches](the-idle-cores.md). Starting a node's second loop later saved about 5% at 5,000 a second, and needs its p99 timed on a steady host. A token still costs a transaction 1.4 times an update, against 1.2. `heatsink-lab calls` has not been rerun on an idle machine, and a `Query` of 400 KB does much of its work twice. No test guards the yield before a nap.
 - **On real processes, seats refuse 2 to 22 of 5,850 bystanders' requests in `ticks3`.** Taking seats from the busiest keys first [refused none](slow-crowds-with-pools.md#on-real-processes), but more on small budgets, and is the next thing to build. At a budget of 100,000, waits come from one node's saturated thread.
 - `bench transactions --preset hot-pool` leaves two to four writes undecided in each run, with no fault, as it did before reservations.
@@ -74,7 +79,7 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 - Hot keys wait 1.4 to 3.1 s in `tournament --preset laptop,quick,retries`. They are the surge's slowest, not yet proved hot, and [two ways to refuse them sooner](slow-crowds-with-pools.md#hot-keys-that-wait) refused bystanders.
 - A transaction's decision that is in doubt retries admission with its locks held. An unused reservation isn't refunded.
 - **Scenarios pass partly by their draws.** They make the escrow's deposits in no time. When those crossed the network, [six of the first 172 tests](founding.md#the-escrow-in-every-simulated-run) missed their limits. Any change that reshuffles them will meet such failures. Seed 313, outside CI's range, breaks a bystander's wait.
-- **A throttled write holds its connection for 5 to 10 ms**, where it was 1. A pool of 50 fills at 5,000 to 10,000 throttles a second, and a refusal costs 30 to 65 µs more. [The next design](checking-every-throttle.md#what-was-built) is for leaders to log denials by lot ahead of time.
+- A throttled write that no ban covers holds its connection for 5 to 30 ms.
 - In `write-storm`, bystanders' p99 rises 1.6 to 14 times at a ceiling of 10,000, mostly waiting for their pools. The target is 1.1.
 - During splits, about 1 hot write in 400,000 was `unreachable`, as in 0.4. That has not been counted since F840's fix.
 - A flood of batches over budget is now decoded, and has not been timed.

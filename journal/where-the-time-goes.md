@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-**Result.** 600 nodes and 200 routers serve 98 to 99% of 1.5 million requests a second through a tournament, and 92 to 97% through its faults, with no wrong answer. But they are slow, and refuse up to 6 bystanders' requests in 1,000. Requests mostly wait, and most misses are on machines whose hosts withhold their CPU. [The fourth run](#the-fourth-run) has the current table, and [what stands in the way](#what-stands-in-the-way) comes last.
+**Result.** 600 nodes and 200 routers serve 96 to 99% of 1.5 million requests a second through a tournament, and 90 to 97% through its faults, with no wrong answer. But they are slow, and refuse up to 8 bystanders' requests in 1,000. Requests mostly wait, and most misses are on machines whose hosts withhold their CPU. [The fifth run](#the-fifth-run) has the current table, and [what still stands in the way](#what-still-stands-in-the-way) comes last.
 
 ## The questions
 
@@ -290,6 +290,8 @@ A served bystander spent on average 35 ms in its router, 60 going to the node an
 
 ## What stands in the way
 
+This is how it stood after the fourth run.
+
 CPU is within 1.3 times its limit, and the typical request within 2.5 times the loaded network's. In order:
 
 1. **The machines.** A bare round trip takes seven times as long under load as idle, and carrying the packets takes 1.65 to 2.1 cores beside Heatsink's 1.95 to 3.0. Even at a third of the rate, hosts withheld up to 4.9 cores, and the calm's p99 was 160 ms. No rate that we tried meets every target.
@@ -313,8 +315,115 @@ One machine's rig has no real network, and can't hold 200 routers. So: on one ce
 
 Bans and the ration left the median at 1.7 times the calm's. So a second question: what do the hot leaders then spend their time on, and how much of that rise comes with no throttle at all, from the hot requests that are served?
 
-A third question comes before the full size: do the changes to windows and slow nodes, which have met only models, hold on real machines at the whole rate, and through the faults? One cell with 20 routers answers that.
+The cell had 15 storage machines, and 20 with ten routers each, at a third of the rate. Three sets of machines took about 100 core-hours. Cells give bystanders' reads in the calm and then in the surge. Every answer was right, and no bystander was refused in any surge.
+
+| | set | median, ms | its rise | other tables' | p99, ms |
+|---|--:|---|--:|--:|---|
+| Before | 1 | 9.3, 15.8 | 1.71 | 1.04 | 32, 55 |
+| | 3 | 23.5, 108 | 4.59 | 1.08 | 188, 693 |
+| | 3 | 7.9, 16.4 | 2.08 | 1.02 | 68, 177 |
+| [Bans](bans.md) | 1 | 6.2, 10.2 | 1.64 | 0.98 | 23, 39 |
+| [The ration](rationed-inquiries.md) | 1 | 7.9, 14.9 | 1.89 | 1.04 | 24, 55 |
+| Both | 1 | 4.7, 8.1 | 1.71 | 1.12 | 30, 29 |
+| | 2 | 11.7, 13.2 | 1.13 | 0.94 | 188, 320 |
+| The ration and [thin keys](thin-keys.md) | 3 | 25.9, 32.9 | 1.27 | 0.91 | 114, 121 |
+| | 3 | 11.7, 14.0 | 1.20 | 1.00 | 44, 52 |
+| All three | 3 | 16.1, 16.1 | 1.00 | 0.76 | 216, 195 |
+| | 3 | 15.2, 18.1 | 1.19 | 0.85 | 87, 73 |
+| SDKs' IDs and three attempts: before | 1 | 5.3, 6.1 | 1.15 | 1.08 | 13, 18 |
+| The same with bans | 1 | 4.7, 6.0 | 1.27 | 1.02 | 12, 20 |
+| Both, within the budget, so next to no throttles | 2 | 7.3, 10.0 | 1.37 | 0.94 | 398, 163 |
+
+- **Packets are the clear result.** On the first set, the two machines that gained most took 27,400 more a second before, 8,500 with bans, 12,500 with the ration, and 7,400 with both.
+- **Latency follows the hosts more than the build.** The first set showed no gain, and the third a large one. These runs can't rank bans, the ration and thin keys.
+- **Served load alone slows bystanders here.** In the last row the table's load triples, and their median rose by a third.
+- With both, a hot leader still took a quarter of a core more in the surge. Replies were the largest part of that, and the two leaders refused 4,000 forwarded requests a second, beside the 1,700 that they served.
+
+A third question comes before the full size: do the changes to windows and slow nodes, which have met only models, hold on real machines at the whole rate, and through the faults? One cell with 20 routers answers that. It refused no bystander, in the calm, the tournament or any fault, and 376 of 11 million other ordinary requests, 344 of them while a machine was frozen. The tournament took bystanders' reads from 16 and 43 ms to 21 and 58. That build had the patch for thin keys.
 
 ## The fifth run
 
 Only the full size has shown bystanders refused in the calm, and has 32 hot leaders on hosts of every quality. So: on the same 253 machines, what does a tournament cost bystanders in 0.5 and in this release, at a third of the rate and at all of it? And which nodes and causes lie behind the refusals that remain?
+
+`be649a7d` (0.5) and `87377e5e` each ran once at each rate, on a fifth set of 253 machines, for 480 core-hours. All 200 records were fetched each time. **These hosts were the worst since the first set:** they withheld 1.3 to 1.6 cores of a storage machine on average, and six from the worst. One run of each can't separate a build from its hosts' spells. No answer of 635 million was wrong.
+
+| a third of the rate | the limit, or the target | 0.5 | now |
+|---|---|--:|--:|
+| A bare round trip in the calm: p50, p90 (ms) | 4, 9 when idle | 6.5, 27 | 7.6, 42 |
+| Bystanders' reads, median: calm, tournament (ms) | Two bare round trips | 23, 71 | 15, 26 |
+| Its rise | 1.2 | 3.1 | **1.7** |
+| Their p99: calm, tournament | | 302, 536 | **693**, 580 |
+| Its rise | 1.5 | 1.8 | 0.84, only since the calm's was so bad |
+| Bystanders refused: calm, tournament | 0 | 0.03%, 2 requests | **0.07%, 0.02%** |
+| Other ordinary requests refused or never sent | 0 | 0.15%, 0.12% | 0.02%, 0.13% |
+| Hot keys' requests served a second | about 16,000 | 14,600 | 16,400 |
+| Nine routers' throttled writes: asked about, banned, given a 503 | | 83,500, 0, 0 | 17,600, 63,600, 0 |
+| Mean ms in the tournament: router, to the node and back, replication | | 11, 31, 39 | 10, 23, 19 |
+
+| the whole rate | the limit, or the target | 0.5 | now |
+|---|---|--:|--:|
+| Served of the ordinary requests offered: calm, tournament | all | 98.9%, 98.2% | 98.7%, **95.6%** |
+| Then a machine is frozen, routers restart, a zone is frozen | all | 97.6%, 91.2%, 90.7% | 96.6%, 89.7%, 90.1% |
+| Bystanders refused: calm, tournament | 0.01% | 1.47%, 0.018% | **0.19%**, 0.004% |
+| In the three faults | 0.05% | 0.003%, 1.28%, 3.0% | **0.08%, 0.84%, 0.51%** |
+| Bystanders' reads in the calm: typical, slowest 1% (ms) | Two bare round trips: 48 under this load | 134, 1,501 | 134, **1,981** |
+| The same in the tournament | | 131, 1,010 | **173, 1,307** |
+| Hot keys' requests served a second | about 50,000 | 41,600 | **23,900** |
+| CPU for a request: router and nodes (µs) | 335 together | 143 and 315 | 146 and 324 |
+
+| phase, in seconds (now) | half had finished | 90% | the last |
+|---|--:|--:|--:|
+| 600 nodes start | 1.8 | 2.0 | 2.9 |
+| 30,000 tables are created | 21.5 | 21.5 | 21.6 |
+| 200 routers start at once, and load every map | 2.5 | 2.8 | 3.3 |
+| A router is stopped under load, and is ready again | 6.1 | 11.3 | 30.6 |
+
+| cores of eight, in the calm at the whole rate (now) | routers' machines | storage machines |
+|---|--:|--:|
+| Computing: Heatsink, with its system calls | 2.2 | 3.2 |
+| Computing: the load generators | 1.5 | |
+| Sending: the tunnel, and the machine's own service and kernel workers | 1.6 | 1.8 |
+| Idle while a disk works | 0 | 0.2 |
+| Idle | 2.0 | 1.9 |
+| Withheld by the host: the mean, and the worst | 1.1, 4.5 | 1.3, 5.9 |
+
+A served bystander spent on average 86 ms in its router, 82 going to the node and back, 66 on replication, 20 in the node's queues and work, and 13 in sockets and its generator.
+
+**Refusals became waits.** The calm refused an eighth as many bystanders, and 688 other requests as `busy` where 0.5 refused 89,195. But requests spent longer in routers: 81 ms against 34 in the tournament. More were never sent, and hot keys got about half as much. That fits [routers that wait for a node which has fallen behind](outliers.md), and waiting requests that hold the generators' connections. Hosts also withheld a quarter more in that period, so it isn't proved.
+
+**Why the last were last.** The five generators' machines with the worst p99 lost 1.6 to 4.5 cores to their hosts. The median one refused no bystander.
+
+**Where the refusals were**, by the routers' own lines, which name each second's worst five:
+
+| period | where | cause |
+|---|---|---|
+| Calm | One node had 2,600 of about 3,300. Its host withheld 2.2 cores | Its line stood, was cut, or outlasted deadlines. It still had the longest line 15 and 30 s later, so its load was not moved in time |
+| A machine is frozen, and routers restart | One node had 3,695 of 5,200, and then 14,600. Its host withheld 0.1 cores | Writes whose throttle couldn't be checked, and the node's own refusals. Not traced further |
+| A zone is frozen | Two nodes had 78,000 of about 153,000. Their hosts withheld under half a core | The node's own refusals, and no leader. Probably their one remaining peer was starved |
+
+## One machine, against 0.5
+
+`bench tournament --preset quick,NAME --openings 2` ran in turn on `be649a7d` and `87377e5e`, on an otherwise idle machine. Its host withheld CPU from the first pair. No bystander was refused. We had allowed too little time, so `retries` and the peak were cut off, and have not been timed on this build.
+
+| | 0.5 | now |
+|---|---|---|
+| `twice`: bystanders' p99 over the calm | 1.55, 1.24, 1.28 | 1.37, **1.27, 1.34** |
+| Their reads' p99 in the calm, ms | 7.6, 2.8, 2.6 | 3.1, 2.7, 2.4 |
+| In the surge | 8.3, 3.5, 3.2 | 4.3, 3.5, 3.2 |
+| `write-storm`: over the calm | 2.46, 1.45, 1.78 | 1.67, 1.38, 1.48 |
+| In the calm | 3.3, 2.9, 2.4 | 2.8, 2.6, 2.5 |
+| In the surge | 6.9, 4.2, 4.4 | 4.6, 3.7, 3.7 |
+
+So `twice` has gained nothing in milliseconds, and `write-storm` about a seventh.
+
+## What still stands in the way
+
+| target | needed | measured | what stands in the way |
+|---|--:|--:|---|
+| The hottest leader's packets over a build that never asks: SDKs; ten attempts | 1.2; 1.6 | 1.09, in one run; 1.4 to 1.6 | Met, on early builds |
+| A first attempt's throttle, ms | 2 | 0.4 to 1.2 | Met, while a ban covers it |
+| One machine, p99 over the calm: `twice`; `write-storm`; `retries` | 1.2; 1.25; 1.35 | 1.34; 1.48; 1.56 on an early build | Not the questions: [a build that never asks](bans.md#what-it-gained) gets 1.24, 1.37 and 1.51. A quiet table on the same machine slows as much as the bystanders do, so it is the shared cores' load |
+| A third of the rate, over the calm: median; p99 | 1.2; 1.5 | 1.7; not measurable | The hot leaders' machines still take up to 15,000 more packets a second, though four questions in five are gone. The hot requests that are served, and those that are [let through only to be refused](thin-keys.md), remain. The p99 belongs to the hosts |
+| The whole rate, bystanders refused: calm; the worst fault | 0.01%; 0.05% | 0.19%; 0.84% | In the calm, one node that was short of CPU and kept its load. In the restarts, routers' machines with 1.2 idle cores on average, and one node that was not traced |
+
+CPU is within 1.4 times its limit, and the typical request within 2.8 times the loaded network's.
