@@ -315,7 +315,7 @@ One machine's rig has no real network, and can't hold 200 routers. So: on one ce
 
 Bans and the ration left the median at 1.7 times the calm's. So a second question: what do the hot leaders then spend their time on, and how much of that rise comes with no throttle at all, from the hot requests that are served?
 
-The cell had 15 storage machines, and 20 with ten routers each, at a third of the rate. Three sets of machines took about 100 core-hours. Cells give bystanders' reads in the calm and then in the surge. Every answer was right, and no bystander was refused in any surge.
+The cell had 15 storage machines, and 20 with ten routers each, at a third of the rate. Three sets of machines took about 90 core-hours. Cells give bystanders' reads in the calm and then in the surge. Every answer was right, and no bystander was refused in any surge.
 
 | | set | median, ms | its rise | other tables' | p99, ms |
 |---|--:|---|--:|--:|---|
@@ -339,7 +339,7 @@ The cell had 15 storage machines, and 20 with ten routers each, at a third of th
 - **Served load alone slows bystanders here.** In the last row the table's load triples, and their median rose by a third.
 - With both, a hot leader still took a quarter of a core more in the surge. Replies were the largest part of that, and the two leaders refused 4,000 forwarded requests a second, beside the 1,700 that they served.
 
-A third question comes before the full size: do the changes to windows and slow nodes, which have met only models, hold on real machines at the whole rate, and through the faults? One cell with 20 routers answers that. It refused no bystander, in the calm, the tournament or any fault, and 376 of 11 million other ordinary requests, 344 of them while a machine was frozen. The tournament took bystanders' reads from 16 and 43 ms to 21 and 58. That build had the patch for thin keys.
+A third question comes before the full size: do the changes to windows and slow nodes, which have met only models, hold on real machines at the whole rate, and through the faults? One cell with 20 routers answers that. It refused no bystander, in the calm, the tournament or any fault, and 376 of 13 million other ordinary requests, 344 of them while a machine was frozen. The tournament took bystanders' reads from 16 and 43 ms to 21 and 58. That build had the patch for thin keys.
 
 ## The fifth run
 
