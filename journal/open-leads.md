@@ -60,7 +60,7 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 
 ## The main job
 
-- **At the whole rate, 0.6 served less than 0.5 in the tournament** (95.6% against 98.2%), kept requests longer in routers, and gave hot keys about half as much, [in one run each](where-the-time-goes.md#the-fifth-run). The wait for a node that falls behind is the suspect. One node with an idle host refused thousands as unchecked, and was not traced. At a third of the rate, 0.6 had 16 unknown outcomes among bystanders in the calm, and 0.5 none. The peak and `retries` have not been timed on the final build. No test on real processes covers standing aside.
+- **At the whole rate, 0.6 served less than 0.5 in the tournament** (95.6% against 98.2%), kept requests longer in routers, and gave hot keys about half as much, [in one run each](where-the-time-goes.md#the-fifth-run). The wait for a node that falls behind is the suspect. At a third of the rate, 0.6 had 16 unknown outcomes among bystanders in the calm, and 0.5 none. No test on real processes covers standing aside.
 - **Bans** end for a minute when clients retry until stored, or one request is dated over 5 s back. An item with over 4,096 results gets none, and surges of over a minute were not measured. Retrying calls can wait 6 to 13 s, where 0.5's worst was 1.3. They gain nothing for SDKs' retries, and tied retries in open lots are still forwarded. H1401's fix has had no independent check.
 - **The ration** gave 503s for 41% of an SDK retry storm's refusals on 32 routers. It has not met 0.5 on real processes under a surge. On two routers it was about a tenth slower once, which may be the order of the runs.
 - **Slow nodes:** the kernel's count of losses has not met a real lossy socket. `links-neighbours` refused 103 where it had 78, over 36 seeds. A node with slow shards passes its probe and relapses. Control never moves a partition that is over a third of a congested node's load.

@@ -397,13 +397,13 @@ A served bystander spent on average 86 ms in its router, 82 going to the node an
 
 | period | where | cause |
 |---|---|---|
-| Calm | One node had 2,600 of about 3,300. Its host withheld 2.2 cores | Its line stood, was cut, or outlasted deadlines. It still had the longest line 15 and 30 s later, so its load was not moved in time |
-| A machine is frozen, and routers restart | One node had 3,695 of 5,200, and then 14,600. Its host withheld 0.1 cores | Writes whose throttle couldn't be checked, and the node's own refusals. Not traced further |
+| Calm | One node had 2,600 of about 3,300. Its host withheld 2.2 cores | Its line stood, was cut, or outlasted deadlines. The refusals were all of one table, and match the bystanders' 2,477. Control had moved eight leaderships off it during the warm-up, and none of the tournament's. It still had one of the longest lines 30 s later |
+| A machine is frozen, and routers restart | A peer of the frozen machine had 3,695 of 5,200, and then 14,600. In a sample, 98% of those were of one key | Writes whose throttle couldn't be checked, and the node's own refusals. That is probably the hottest key, which those routers didn't know as hot. The restarts' other 9,000 were spread over many nodes' lines |
 | A zone is frozen | Two nodes had 78,000 of about 153,000. Their hosts withheld under half a core | The node's own refusals, and no leader. Probably their one remaining peer was starved |
 
 ## One machine, against 0.5
 
-`bench tournament --preset quick,NAME --openings 2` ran in turn on `be649a7d` and `87377e5e`, on an otherwise idle machine. Its host withheld CPU from the first pair. No bystander was refused. We had allowed too little time, so `retries` and the peak were cut off, and have not been timed on this build.
+`bench tournament --preset quick,NAME --openings 2` ran in turn on `be649a7d` and `87377e5e`, on an otherwise idle machine. Its host withheld CPU from the first pair. No bystander was refused. We had allowed too little time for more, so `retries` (one opening) and `bench peak` ran later, on `a21602d3`.
 
 | | 0.5 | now |
 |---|---|---|
@@ -413,8 +413,14 @@ A served bystander spent on average 86 ms in its router, 82 going to the node an
 | `write-storm`: over the calm | 2.46, 1.45, 1.78 | 1.67, 1.38, 1.48 |
 | In the calm | 3.3, 2.9, 2.4 | 2.8, 2.6, 2.5 |
 | In the surge | 6.9, 4.2, 4.4 | 4.6, 3.7, 3.7 |
+| `retries`: over the calm | 1.80, 1.64, 1.72 | 1.61, **1.72**, 1.67 |
+| In the calm | 2.7, 2.5, 2.2 | 2.7, 2.3, 2.2 |
+| In the surge | 4.7, 3.8, 3.9 | 4.3, **4.0**, 3.8 |
+| The peak, thousands a second | 104, 126, 119 | 113, **125**, 127 |
+| p99 at 5,000 a second, ms | 3.9, 3.0, 2.8 | 2.9, **3.1**, 2.6 |
+| CPU for a refusal at the nodes, and at the router, µs | 7.3, 5.8, 5.7, and 26 to 30 | 1.8, 1.7, 1.3, and 23 to 28 |
 
-So `twice` has gained nothing in milliseconds, and `write-storm` about a seventh.
+So `twice` and `retries` have gained nothing in milliseconds, and `write-storm` about a seventh. The calm and the peak are as they were. A refusal costs nodes a quarter of what it did.
 
 ## What still stands in the way
 
@@ -422,8 +428,8 @@ So `twice` has gained nothing in milliseconds, and `write-storm` about a seventh
 |---|--:|--:|---|
 | The hottest leader's packets over a build that never asks: SDKs; ten attempts | 1.2; 1.6 | 1.09, in one run; 1.4 to 1.6 | Met, on early builds |
 | A first attempt's throttle, ms | 2 | 0.4 to 1.2 | Met, while a ban covers it |
-| One machine, p99 over the calm: `twice`; `write-storm`; `retries` | 1.2; 1.25; 1.35 | 1.34; 1.48; 1.56 on an early build | Not the questions: [a build that never asks](bans.md#what-it-gained) gets 1.24, 1.37 and 1.51. A quiet table on the same machine slows as much as the bystanders do, so it is the shared cores' load |
+| One machine, p99 over the calm: `twice`; `write-storm`; `retries` | 1.2; 1.25; 1.35 | 1.34; 1.48; 1.67 | Not the questions: [a build that never asks](bans.md#what-it-gained) gets 1.24, 1.37 and 1.51. A quiet table on the same machine slows as much as the bystanders do, so it is the shared cores' load |
 | A third of the rate, over the calm: median; p99 | 1.2; 1.5 | 1.7; not measurable | The hot leaders' machines still take up to 15,000 more packets a second, though four questions in five are gone. The hot requests that are served, and those that are [let through only to be refused](thin-keys.md), remain. The p99 belongs to the hosts |
-| The whole rate, bystanders refused: calm; the worst fault | 0.01%; 0.05% | 0.19%; 0.84% | In the calm, one node that was short of CPU and kept its load. In the restarts, routers' machines with 1.2 idle cores on average, and one node that was not traced |
+| The whole rate, bystanders refused: calm; the worst fault | 0.01%; 0.05% | 0.19%; 0.84% | In the calm, one node that was short of CPU and kept its load. In the restarts, routers' machines with 1.2 idle cores on average, whose lines outlasted deadlines |
 
 CPU is within 1.4 times its limit, and the typical request within 2.8 times the loaded network's.
