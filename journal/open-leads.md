@@ -18,6 +18,7 @@ Most are by reading. The fixes of the fixes (D1301 to D1305, H1341, S1301, D1130
 
 **Tests**
 
+- **`long/e2e/TestTorture` refused one bystander** in 1.14 million operations, on `a21602d3`, and had passed on `87377e5e`. It is not traced, and the test is unchanged. The leader refused a put as `busy` after 71 ms. That was 0.8 s after another node's cut had healed, beside hot keys that were over the table's budget, and just as an operator's split of that table was made. The key had had three writes in the last 3 s, one of them a replay. By reading, admission would refuse such a suspect as `busy` while the budget is impaired, which is F9's kind. Whether bans make that likelier is not known. A node's refusal doesn't tell its router which rule made it, and should.
 - `.ci/run --record` would put `TestTheMeasuredJobsFit35MinutesOn32Cores` over its limit. About 240 jobs have no recorded cost.
 - With [the patch for thin keys](thin-keys.md#why-it-didnt-land), seed 5196 shows 1.6 s without a write after one fault. The cause is not in the patch.
 - No test checks any longer that `httpd` leaks no bytes of unread responses.
